@@ -151,6 +151,61 @@ func withMember(members packageMembers, name, content string) packageMembers {
 
 var originalMembers = packageMembers{"index.xml": "index 0", "data/layer.bin": "layer 0"}
 
+func TestStalePackageSaveKeepsColleaguesEditInThePackage(t *testing.T) {
+	runDirectoryRaces(t, func(r *directoryRace) {
+		editor, colleague := r.gateways[0].getClient("editor"), r.gateways[r.random.IntN(2)].getClient("colleague")
+		switch r.chooseOption("loads", "creates", "renames") {
+		case "loads":
+			r.writeTree(r.gateways[2].getClient("author"), packagePath, originalMembers)
+			r.waitUntilConverged()
+			r.readTree(editor, packagePath)
+		case "creates":
+			r.writeTree(editor, "new.tmp", originalMembers)
+			require.NoError(r.t, editor.rename("new.tmp", packagePath))
+		case "renames":
+			r.writeTree(r.gateways[2].getClient("author"), "draft.pkg", originalMembers)
+			r.waitUntilConverged()
+			r.readTree(editor, "draft.pkg")
+			require.NoError(r.t, editor.rename("draft.pkg", packagePath))
+		}
+		r.waitUntilConverged()
+		member, colleagueStyle := r.chooseOption("index.xml", "data/layer.bin", "added.bin", "data/added.bin"), r.chooseOption("swap", "recreate", "delete-rename", "in-place")
+		r.readTree(colleague, packagePath)
+		var edit string
+		for index := range 1 + 5*r.random.IntN(2) {
+			if edit = fmt.Sprint("colleague ", index); colleagueStyle == "in-place" {
+				require.NoError(r.t, colleague.write(packagePath+"/"+member, []byte(edit)))
+			} else {
+				r.savePackage(colleague, colleagueStyle, withMember(originalMembers, member, edit))
+			}
+			r.waitUntilConverged()
+			r.readTree(r.gateways[0].getClient("previewer"), packagePath)
+		}
+		r.runScript("wait 40s")
+		style := r.chooseOption("swap", "recreate", "delete-rename", "keep-backup")
+		if r.chooseOption("stays", "stays", "travels") == "travels" {
+			editor = r.gateways[2].getClient("editor@A")
+		}
+		for index := range 2 {
+			r.savePackage(editor, style, withMember(originalMembers, "index.xml", fmt.Sprint("editor ", index)))
+			r.runScript("sync; wait 40s")
+			if r.chooseOption("same editor", "next editor") == "next editor" {
+				editor = r.gateways[r.random.IntN(3)].getClient("next")
+				r.readTree(editor, packagePath)
+			}
+		}
+
+		tree := r.readSettledTree()
+		require.Equal(r.t, "editor 1", tree[packagePath+"/index.xml"])
+		hasCopy := slices.ContainsFunc(listPathsWithContent(tree, edit), isInPackage)
+		if _, isChanged := originalMembers[member]; isChanged {
+			require.True(r.t, hasCopy, "the changed member has no copy in the package: %v", tree)
+		} else {
+			require.True(r.t, hasCopy || slices.Contains(r.listNotices(), path.Base(member)), "the added member has no copy or notice: %v", tree)
+		}
+	})
+}
+
 func TestPackageSavesInTurnsMakeNoCopyOrNotice(t *testing.T) {
 	runDirectoryRaces(t, func(r *directoryRace) {
 		members := originalMembers

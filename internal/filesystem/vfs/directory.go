@@ -195,7 +195,7 @@ func (h *directoryHandle) Rename(ctx context.Context, newPath string, _ bool) er
 	if err != nil {
 		return err
 	}
-	err = h.volume.protectDeletedTree(h.client, h.opened.Id, true)
+	err = errors.Join(h.volume.protectDeletedTree(h.client, h.opened.Id, true), h.volume.protectBackupTree(h.client, h.opened.Id))
 	if !isTemporary {
 		h.volume.indexRenamedTree(h.client, h.opened.Id)
 	}

@@ -268,8 +268,3 @@ func (v *Volume) visitChildren(directoryID uint64, visit func(replica.Node) erro
 		}
 	}
 }
-
-// addPathDirectory is addDevicePath for no device in particular.
-func (t *transaction) addPathDirectory(pathHashes []uint64, directoryID uint64) error {
-	return t.addDevicePath(pathHashes, Client{}, directoryID)
-}

@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"time"
 
@@ -55,7 +56,7 @@ func (v *Volume) indexRenamedTree(client Client, directoryID uint64) {
 			if children, err = t.List(id, "", maxIndexedEntryCount-entryCount); err != nil {
 				return err
 			}
-			return errors.Join(t.addPathDirectory(listPathHashes(t.View, id), id), t.resendMemberRecords(client, id, children))
+			return errors.Join(t.addDevicePath(listPathHashes(t.View, id), client, id), t.resendMemberRecords(client, id, children))
 		})
 		for _, child := range children {
 			if entryCount++; child.Directory != nil {
@@ -82,32 +83,16 @@ func (t *transaction) resendMemberRecords(client Client, directoryID uint64, chi
 	return nil
 }
 
-// directoryUse says what a device has used at the path of a directory. The values are ordered by how much they keep.
-type directoryUse int
-
-const (
-	usedNoDirectory directoryUse = iota
-	usedSameDirectory
-	// usedEarlierDirectory means that another device has replaced the directory since.
-	usedEarlierDirectory
-)
-
-// classifyDirectoryUse is about directoryID, or else the root of the tree that found has replaced.
-func (v *Volume) classifyDirectoryUse(view *replica.View, client Client, directoryID uint64, found *successor) (directoryUse, error) {
-	classify := func(formerID, successorID uint64, names []string) (directoryUse, error) {
+// hasUsedEarlierDirectory reports whether the device has used the path of directoryID, or else that of the tree that found has replaced,
+// only while another directory had it.
+func (v *Volume) hasUsedEarlierDirectory(view *replica.View, client Client, directoryID uint64, found *successor) (bool, error) {
+	for _, names := range [...][]string{found.names, found.names[len(found.names)-1:]} {
 		ids, err := v.listDeviceDirectories(view, listPathHashes(view, found.parentID, names...), client)
-		switch {
-		case slices.Contains(ids, formerID):
-			return usedSameDirectory, err
-		case slices.ContainsFunc(ids, func(id uint64) bool { return id != successorID }):
-			return usedEarlierDirectory, err
+		if ids = slices.DeleteFunc(ids, func(id uint64) bool { return id == found.id || id == found.rootID }); len(ids) > 0 || err != nil {
+			return !slices.Contains(ids, directoryID) && !slices.Contains(ids, found.formerRootID), err
 		}
-		return usedNoDirectory, err
 	}
-	if use, err := classify(directoryID, found.id, found.names); use != usedNoDirectory || err != nil {
-		return use, err
-	}
-	return classify(found.formerRootID, found.rootID, found.names[len(found.names)-1:])
+	return false, nil
 }
 
 // replacedMember is a file that client deletes with a directory that has a successor.
@@ -119,12 +104,17 @@ type replacedMember struct {
 	successor *successor
 	// mayBeDeliberate is set if the requests are also those of a user who discards a directory.
 	mayBeDeliberate bool
+	// isComplete is set if the successor had all its files when it took the name.
+	isComplete bool
 }
 
 // protectReplacedMember runs before client deletes the live file at key. It reports whether that is a step of a package's save,
 // and needs no other verdict.
 func (t *transaction) protectReplacedMember(client Client, key namespace.Key, shown replica.Node) (isJudged bool, err error) {
 	v := t.volume
+	if namespace.IsDeletedName(key.Name) { // The rename to that name was judged.
+		return false, nil
+	}
 	found, change, err := findReplacedAncestor(t.View, key.DirectoryID, func(change *record.DirectoryChange) bool {
 		hadArrived := wasShownAt(shown, change.MovePosition, change.EarlySaveIds)
 		return change.Client.GetUser() == client.User && (hadArrived || time.Duration(shown.Version.SaveTime-change.MoveTime) <= savestep.GapTimeout)
@@ -136,7 +126,49 @@ func (t *transaction) protectReplacedMember(client Client, key namespace.Key, sh
 		return false, err
 	}
 	isKept := v.getAge(change.MoveTime) > maxReplacementDelay && !shown.ArrivedRecently
-	return true, t.judgeMember(replacedMember{client: client, key: key, shown: shown, successor: found, mayBeDeliberate: isKept})
+	return true, t.judgeMember(replacedMember{client: client, key: key, shown: shown, successor: found, mayBeDeliberate: isKept, isComplete: change.IsSwapped})
+}
+
+// protectBackupTree runs after client has renamed the directory with directoryID. If that ends a package's save that keeps the earlier
+// directory as its backup, it judges the files of that now: any device's next save deletes them.
+func (v *Volume) protectBackupTree(client Client, directoryID uint64) error {
+	var key namespace.Key
+	var backup *record.Directory
+	err := v.read(func(view *replica.View) error {
+		directory, err := view.GetDirectory(directoryID)
+		if key = namespace.NewKey(directory.GetParentId(), directory.GetName()); path.Ext(key.Name) == "" {
+			return err
+		}
+		vacated, err := getRecord[record.VacatedName](view, makeVacatedKey(key, client))
+		if v.keptDirectoryIDs[vacated.GetDirectoryId()] && v.getAge(vacated.Time) <= savestep.GapTimeout {
+			if backup, err = view.GetDirectory(vacated.DirectoryId); backup != nil && isTemporaryDirectoryName(view, getRequestedKey(backup)) {
+				backup = nil // This save deletes it.
+			}
+		}
+		return err
+	})
+	if err != nil || backup == nil || !savestep.IsDerivedName(namespace.GetDirectoryKey(backup), key) {
+		return err
+	}
+	var visitDirectory func(id uint64) error
+	visitDirectory = func(id uint64) error {
+		return v.visitChildren(id, func(child replica.Node) error {
+			if child.Directory != nil {
+				return visitDirectory(child.Directory.Id)
+			}
+			return v.updateIn(id, func(t *transaction) (err error) {
+				kept := replacedMember{client: client, key: namespace.NewKey(id, child.Version.Name), isComplete: true}
+				if kept.shown, err = t.Lookup(kept.key); err != nil || !namespace.IsLive(kept.shown.Version) {
+					return err
+				}
+				if kept.successor, err = findSuccessor(t.View, id, backup.Id, key); kept.successor == nil {
+					return err
+				}
+				return t.judgeMember(kept)
+			})
+		})
+	}
+	return visitDirectory(backup.Id)
 }
 
 // protectDeletedTree runs after client has given the directory with directoryID a name from which it has deleted another.
@@ -178,7 +210,7 @@ func (v *Volume) protectDeletedTree(client Client, directoryID uint64, isComplet
 			// A user who has resolved a conflict has deleted its copy before the save.
 			isCopyInSave := shown.Version.Replaced.ConflictOf != "" && time.Duration(vacated.Time-shown.Version.SaveTime) <= savestep.SlowStepTimeout
 			mayBeDeliberate := !isCopyInSave && (!isComplete || shown.Version.Replaced.ConflictOf != "")
-			return t.judgeMember(replacedMember{client: client, key: deletedKey, shown: shown, successor: found, mayBeDeliberate: mayBeDeliberate})
+			return t.judgeMember(replacedMember{client: client, key: deletedKey, shown: shown, successor: found, mayBeDeliberate: mayBeDeliberate, isComplete: isComplete})
 		})
 	})
 }
@@ -203,23 +235,24 @@ func (t *transaction) judgeMember(deleted replacedMember) error {
 	if err != nil || isKnown && !isDroppedCopy {
 		return err
 	}
-	use, useErr := v.classifyDirectoryUse(t.View, client, deleted.key.DirectoryID, found)
+	isEarlierUsed, useErr := v.hasUsedEarlierDirectory(t.View, client, deleted.key.DirectoryID, found)
 	carried, err := t.prepareCarriedVersion(deleted.key.DirectoryID, version)
 	if err = errors.Join(err, useErr, t.RequireScope(found.id)); err != nil {
 		return err
 	}
-	isStale := check.found.state != conflict.RecordNone || use == usedEarlierDirectory || version.ConflictOf != "" || check.replaced.isRecentArrival
-	if !isStale && member == nil && use == usedNoDirectory {
+	hasEarlierPackage := deleted.isComplete && !deleted.mayBeDeliberate && isEarlierUsed
+	isStale := check.found.state != conflict.RecordNone || hasEarlierPackage || version.ConflictOf != "" || check.replaced.isRecentArrival
+	if !isStale && (member == nil || deleted.mayBeDeliberate) {
 		return t.reportUnreadTree(client, found, version)
 	}
 	check.evidence.Name = conflict.ClassifyName(version.Name, version)
-	if check.Decision = decideCollision(carried, deleted.mayBeDeliberate || !isStale); !isStale && member != nil && !deleted.mayBeDeliberate {
+	if check.Decision = decideCollision(carried, deleted.mayBeDeliberate || !isStale); !isStale {
 		t.scheduleReview(&check, platform.NewID(v.config.Runtime)) // The device may have loaded the package in another office.
 	}
 	return t.applyDecision(check.Decision, replacement{client: client, directoryID: found.id, version: carried})
 }
 
-// reportUnreadTree makes a notice for a file of a directory that the device has never used. Users replace whole trees, so the
+// reportUnreadTree makes a notice for a file of which the device has no record. Users replace whole trees, so the
 // last of maxTreeNoticeCount stands for all further files.
 func (t *transaction) reportUnreadTree(client Client, found *successor, version *record.Version) error {
 	change, err := getDirectoryChange(t.View, found.formerRootID)

@@ -36,7 +36,7 @@ type DirectoryChange struct {
 	// The directory was removed at time, when it had last_move_id.
 	IsRemoved  bool   `protobuf:"varint,8,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	LastMoveId uint64 `protobuf:"fixed64,9,opt,name=last_move_id,json=lastMoveId,proto3" json:"last_move_id,omitempty"`
-	// The notices about its files that the client has deleted without any record of the directory.
+	// The notices about its files that the client has deleted without any record of them.
 	NoticeCount uint32 `protobuf:"varint,10,opt,name=notice_count,json=noticeCount,proto3" json:"notice_count,omitempty"`
 	// See VacatedName.
 	EarlySaveIds  []uint64 `protobuf:"fixed64,11,rep,packed,name=early_save_ids,json=earlySaveIds,proto3" json:"early_save_ids,omitempty"`
