@@ -1,0 +1,5 @@
+# lead-16: a named stream was lost in a race of three offices for one name
+
+- **Found by:** a model tester, once, with no script.
+- **Not reproduced:** `TestRaceOfThreeSitesForOneNameLosesNoStream` has three partitioned offices write one name's data and streams, of a new or an existing file, and return in any order. In 1,500 seeds every content ended in a file. It has no kills, renames or deletes.
+- **Possibly** it was [core5-6](core5-6.md), which has the same symptom and is fixed.
