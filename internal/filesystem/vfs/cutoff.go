@@ -148,6 +148,9 @@ func (v *Volume) RecoverCutOffSave(ctx context.Context, id uint64) (path string,
 	}); err != nil {
 		return "", err
 	}
+	if err := v.checkRecoverable(ctx, saved.Version.Content); err != nil {
+		return "", err
+	}
 	descriptor, err := v.config.History.RestrictFileAccess(ctx, saved.DirectoryId, saved.Version)
 	if err != nil {
 		return "", err
@@ -169,6 +172,21 @@ func (v *Volume) RecoverCutOffSave(ctx context.Context, id uint64) (path string,
 		return err
 	})
 	return path, err
+}
+
+// checkRecoverable fails unless other sites could read a new file with content. It repairs stored packs from the cache.
+func (v *Volume) checkRecoverable(ctx context.Context, content *record.Content) error {
+	if content.GetSize() == 0 || content.Location == nil {
+		return nil
+	}
+	manifest, err := v.config.Cache.FetchManifest(ctx, content)
+	if err == nil {
+		err = v.config.Cache.RepairPacks(ctx, manifest)
+	}
+	if err != nil {
+		return fmt.Errorf("read the stored content: %w", err)
+	}
+	return nil
 }
 
 func (t *transaction) findRecoveryName(directoryID uint64, originalName string) (string, error) {

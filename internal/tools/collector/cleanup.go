@@ -27,7 +27,7 @@ const (
 
 // cleanUp does the deleting that gateways leave behind because their credentials forbid it.
 func (c *Collector) cleanUp(ctx context.Context) error {
-	errs := []error{c.deleteOldDrafts(ctx), c.updateDraftReports(ctx)}
+	errs := []error{c.updateDraftReports(ctx)}
 	for _, prefix := range []string{"sites/", "feed-floor", record.AcknowledgementPrefix, record.PairPrefix, loads.Prefix, references.Prefix, backuphold.Prefix} {
 		errs = append(errs, c.deleteObjects(ctx, prefix, func(versions []objectstore.ObjectInfo) []objectstore.ObjectInfo { return versions[1:] }))
 	}

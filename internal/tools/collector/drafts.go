@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/filesystem/history"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/platform"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
@@ -43,17 +45,8 @@ func (c *Collector) visitDrafts(ctx context.Context, visit func(context.Context,
 // entries, because a draft is removed only after its content is in one.
 func (c *Collector) keepDraftPacks(ctx context.Context) error {
 	return c.visitDrafts(ctx, func(ctx context.Context, draft storedDraft) error {
-		if err := c.keepPacks(listPackIDs(draft.current.Header)); err != nil {
-			return err
-		}
-		if draft.isReported {
-			return c.keepNamedPacks(ctx, draft.versions)
-		}
-		if len(draft.versions) == 1 && draft.versions[0].VersionID == draft.current.VersionID {
-			return nil
-		}
-		backups, err := c.readBackupLimit(ctx)
-		if err != nil || !backups.IsHeld() {
+		// An earlier state that deleteOldDrafts has left is in use, or newer than its plan. A dry run has left them all.
+		if err := c.keepPacks(listPackIDs(draft.current.Header)); err != nil || c.config.IsDryRun && !draft.isReported {
 			return err
 		}
 		return c.keepNamedPacks(ctx, draft.versions)
@@ -89,26 +82,45 @@ func (c *Collector) updateDraftReports(ctx context.Context) error {
 	return c.config.Feed.Publish(ctx, records...)
 }
 
-// deleteOldDrafts deletes the superseded states of each draft. The tombstone of a removed draft stays for
-// the retention period, because it is what makes a delayed first put fail.
-func (c *Collector) deleteOldDrafts(ctx context.Context) error {
-	return c.visitDrafts(ctx, func(ctx context.Context, draft storedDraft) error {
-		if draft.isReported {
+// planOldDrafts returns the versions to delete of each draft, newest first. No gateway refers to those of superseded.
+//
+// A removed draft keeps its tombstone for the retention period, because that makes a delayed first put fail. Its last state may be
+// the content of an open file that was recovered from it, so both are in expired, which needs the gateways' holds.
+func (c *Collector) planOldDrafts(ctx context.Context) (superseded, expired [][]objectstore.ObjectInfo, err error) {
+	var mu sync.Mutex
+	var drafts []storedDraft
+	err = c.visitDrafts(ctx, func(_ context.Context, draft storedDraft) error {
+		mu.Lock()
+		defer mu.Unlock()
+		drafts = append(drafts, draft)
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	backups, err := c.readBackupLimit(ctx)
+	for _, draft := range drafts {
+		plan, garbage := &superseded, draft.versions[1:]
+		if isRemoved := draft.current.Header.Head.IsTombstone; isRemoved && draft.current.VersionID == draft.versions[0].VersionID {
+			if garbage = garbage[min(1, len(garbage)):]; draft.versions[0].LastModified.Before(c.cutoff) {
+				plan, garbage = &expired, draft.versions
+			}
+		}
+		if garbage = omitHeldVersions(backups, draft.versions, garbage); len(garbage) > 0 && !draft.isReported {
+			*plan = append(*plan, garbage)
+		}
+	}
+	return superseded, expired, err
+}
+
+// deleteOldDrafts skips the drafts that a gateway holds, as it does for an open file that was recovered from one.
+func (c *Collector) deleteOldDrafts(ctx context.Context, plan [][]objectstore.ObjectInfo, holds holdSet) error {
+	return platform.ForEach(ctx, c.config.Runtime, len(plan), c.config.Concurrency, func(ctx context.Context, index int) error {
+		if holds[record.HashHold(plan[index][0].Key, "")] {
+			c.updateProgress(func(progress *Progress) { progress.HeldCount++ })
 			return nil
 		}
-		versions, current := draft.versions, draft.current
-		isExpired := current.VersionID == versions[0].VersionID && current.Header.Head.IsTombstone && versions[0].LastModified.Before(c.cutoff)
-		if !isExpired {
-			versions = versions[1:]
-		}
-		if len(versions) == 0 {
-			return nil
-		}
-		backups, err := c.readBackupLimit(ctx)
-		if err != nil {
-			return err
-		}
-		for _, version := range slices.Backward(omitHeldVersions(backups, draft.versions, versions)) { // An older state must never become current.
+		for _, version := range slices.Backward(plan[index]) { // An older state must never become current.
 			if err := c.deleteVersion(ctx, version.Key, version.VersionID); err != nil {
 				return err
 			}

@@ -38,7 +38,14 @@ func (c *Collector) collectVersions(ctx context.Context) error {
 		hasPlan.Store(true)
 		return c.setRow(tableEntries+versions[0].Key, plan)
 	})
-	if err != nil || !hasPlan.Load() {
+	if err != nil {
+		return err
+	}
+	supersededDrafts, expiredDrafts, err := c.planOldDrafts(ctx)
+	if err == nil {
+		err = c.deleteOldDrafts(ctx, supersededDrafts, nil)
+	}
+	if err != nil || !hasPlan.Load() && len(expiredDrafts) == 0 {
 		return err
 	}
 	id, holds, err := c.condemn(ctx)
@@ -49,7 +56,7 @@ func (c *Collector) collectVersions(ctx context.Context) error {
 		return err
 	}
 	c.setPhase(PhaseDeleteVersions)
-	if err := c.deleteVersions(ctx, holds); err != nil || c.condemnation.Release == nil || c.config.IsDryRun {
+	if err := errors.Join(c.deleteOldDrafts(ctx, expiredDrafts, holds), c.deleteVersions(ctx, holds)); err != nil || c.condemnation.Release == nil || c.config.IsDryRun {
 		return err
 	}
 	// Otherwise the release would hide the versions of a directory that is moved to its path later.

@@ -46,7 +46,10 @@ func (e *Exporter) announceWrite(path string, exported *record.ExportedPath, wri
 // resolvePendingWrite updates exported, which may be nil, if info shows that its announced write took effect.
 func resolvePendingWrite(exported *record.ExportedPath, info FileInfo) {
 	if info.WriteToken != "" && info.WriteToken == exported.GetPendingWriteToken() {
-		exported.Fingerprint, exported.Identity = info.Fingerprint, exported.PendingIdentity
+		if exported.Identity = exported.PendingIdentity; info.Fingerprint == exported.Fingerprint {
+			exported.Identity = nil // The earlier file has that token too, so the content is unknown.
+		}
+		exported.Fingerprint = info.Fingerprint
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"sitefs/internal/replication/feed"
 	"sitefs/internal/storage/index"
 	"sitefs/internal/storage/kv"
+	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 	"sitefs/internal/tools/stored"
 )
@@ -25,6 +26,7 @@ const (
 	KindEntry    = "entry"
 	KindContent  = "content"
 	KindImport   = "import"
+	KindDraft    = "draft"
 )
 
 // Requests for headers are bound by their latency. A read of content holds up to 8 MiB.
@@ -64,6 +66,7 @@ type Verifier struct {
 	config         Config
 	volume         *stored.Volume
 	wrongHeadCount atomic.Int64
+	drafts         []objectstore.ObjectInfo
 
 	mu       sync.Mutex
 	progress Progress
@@ -110,7 +113,10 @@ func (v *Verifier) Run(ctx context.Context) error {
 	for _, step := range []struct {
 		phase string
 		check func(context.Context) error
-	}{{"feed", v.checkFeed}, {"packs", v.listPacks}, {"files", v.checkFiles}, {"entries", v.checkHeads}, {"confirm", v.confirmSuspects}} {
+	}{
+		{"feed", v.checkFeed}, {"drafts", v.listDrafts}, {"packs", v.listPacks}, {"drafts", v.checkDrafts},
+		{"files", v.checkFiles}, {"entries", v.checkHeads}, {"confirm", v.confirmSuspects},
+	} {
 		v.updateProgress(func(progress *Progress) { progress.Phase = step.phase })
 		if err := step.check(ctx); err != nil {
 			return fmt.Errorf("check %s: %w", step.phase, err)
