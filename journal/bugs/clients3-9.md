@@ -9,3 +9,4 @@
 - **clients3-10, clients3-11:** A stale save after the device's own append, and a flushed one after a colleague's, got no copy. Commit 4f399d7 fixed both: a removed version counts although the device wrote part of it, and a patch belongs to one device.
   Tests: `stale_saves/recreate_after_own_append_gets_no_copy.py` and `stale_saves/stale_save_resumes_colleagues_patch.py`.
 - **Later fix:** The check of stale partial writes copies an edit that the first write covers: `open_files/overlapping_header_and_body_save_loses_edit.py`.
+- **Later fix:** A whole save continues the device's partial writes of the last seconds although it reads, or overlaps them with the same bytes. The copy is then the colleague's version. Copying that beside the intermediate state failed a scenario that forbids needless copies. Test: `stale_patches.txt`, `stale_saves/stale_save_through_reading_handle_loses_edit.py`.

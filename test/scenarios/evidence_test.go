@@ -33,6 +33,8 @@ func (g *gateway) runEvidenceCommand(user client, command string, arguments []st
 		return g.runFileCommand(user, "read", arguments)
 	case "save-by-short-name":
 		return "", user.save("word", namespace.DeriveShortName(name), c.parseContent(arguments[1]))
+	case "rename-to-short-name":
+		return "", user.rename(name, namespace.DeriveShortName(arguments[1]))
 	case "save-by-listed-name": // Of the first component.
 		first, _, _ := strings.Cut(name, "/")
 		return "", user.save("word", namespace.EscapeName(first, 1)+name[len(first):], c.parseContent(arguments[1]))

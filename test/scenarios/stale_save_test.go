@@ -32,6 +32,11 @@ type staleSave struct {
 	// The other fields are about a handle. ReadBlockCount is what it reads first.
 	ReadBlockCount                                         int
 	Locks, Truncates, Flushes, Reopens, Restarts, IsMerged bool
+	// OpensEarly is set if the handle is opened before the colleague's saves.
+	OpensEarly bool
+	// SplitIndex is the first block of the second part of a rewrite. PatchKind is how a patch replaces the edit.
+	SplitIndex int
+	PatchKind  string
 	// EarlierPatchCount is how often the device and the colleague have written other blocks in turn.
 	EarlierPatchCount int
 }
@@ -54,6 +59,7 @@ func drawStaleSave(random *rand.Rand) (save staleSave) {
 	if save.Style == "patch" && !save.IsStream && drawFlag(3) {
 		save.EarlierPatchCount = drawElement(random, 1, 5, 12)
 	}
+	save.OpensEarly, save.SplitIndex, save.PatchKind = drawFlag(4), drawElement(random, 2, 4, 6), drawElement(random, "write", "write", "resize", "zero")
 	return save
 }
 
@@ -98,6 +104,7 @@ func (s staleSave) listSteps() (steps []string) {
 		add(true, "B open h %s write; B write-at h %d patch; B close h; sync", name, offset)
 		add(true, "%s read %s; %[1]s open g %[2]s write; %[1]s write-at g %[3]d turn; %[1]s close g; sync", s.Colleague, name, 7*staleBlockBytes+10*index)
 	}
+	add(s.OpensEarly, "B open h %s write; B store-record h", name)
 	for index, letters := range colleagueSaves {
 		add(true, "%s read %s; %[1]s write %[2]s %[3]s; sync; wait 5s; B.viewer read %[2]s", s.Colleague, name, joinBlocks(letters, 0))
 		add(s.ScannedSave == index+1 && s.IsScanNotified, "B notify plan.dwg")
@@ -111,15 +118,15 @@ func (s staleSave) listSteps() (steps []string) {
 	default:
 		return append(steps, fmt.Sprintf("B save %s %s %s", s.Style, name, joinBlocks(stale, 0)))
 	}
-	open := func(mode string) {
-		add(true, "B open h %s %s; B store-record h", name, mode)
+	open := func(isOpen bool) {
+		add(!isOpen, "B open h %s write; B store-record h", name)
 		add(s.Locks, "B lock h 1000000 1")
 		add(s.ReadBlockCount > 0, "B read-at h 0 %d", s.ReadBlockCount*staleBlockBytes)
 	}
 	add(s.IsMerged, "B.third open t %s write", name)
-	open("write")
+	open(s.OpensEarly)
 	add(s.Truncates, "B resize h 0")
-	firstStart, firstEnd, secondStart, secondEnd := 0, 2, 2, staleBlockCount
+	firstStart, firstEnd, secondStart, secondEnd := 0, s.SplitIndex, s.SplitIndex, staleBlockCount
 	if s.Style == "patch" {
 		firstStart, firstEnd, secondStart, secondEnd = 6, 7, editedBlock, editedBlock+1
 	}
@@ -129,9 +136,16 @@ func (s staleSave) listSteps() (steps []string) {
 	add(s.Flushes, "wait 25s")
 	if s.Reopens {
 		add(true, "B close h")
-		open("write")
+		open(false)
 	}
-	add(true, "B write-at h %d %s", secondStart*staleBlockBytes, joinBlocks(stale[secondStart:secondEnd], secondStart))
+	switch offset := secondStart * staleBlockBytes; {
+	case s.Style == "patch" && s.PatchKind == "resize":
+		add(true, "B resize h %d", offset+staleBlockBytes/2)
+	case s.Style == "patch" && s.PatchKind == "zero":
+		add(true, "B zero h %d %d", offset, staleBlockBytes)
+	default:
+		add(true, "B write-at h %d %s", offset, joinBlocks(stale[secondStart:secondEnd], secondStart))
+	}
 	add(s.IsMerged && s.Locks, "B unlock h 1000000 1; B.third lock t 1000000 1")
 	add(s.IsMerged, "B.third read-handle t; B.third write-at t %d third; B.third close t", 7*staleBlockBytes)
 	add(s.Restarts, "B kill; B reclaim")
@@ -140,13 +154,20 @@ func (s staleSave) listSteps() (steps []string) {
 
 // listAllowedResults returns what may become of the colleague's edit.
 func (s staleSave) listAllowedResults() []string {
-	hasReadEdit := s.ScannedSave == 2 || s.ReadBlockCount == staleBlockCount
+	hasReadEdit, sharesHandle := s.ScannedSave == 2 || s.ReadBlockCount == staleBlockCount, s.OpensEarly && s.Colleague != "A"
+	// A colleague's handle that merges the second half does not join it with the first.
+	isPartial := s.Style == "patch" || s.SplitIndex == editedBlock && (s.Reopens || s.Flushes) && s.IsMerged
 	switch {
 	case s.Style == "delete" && hasReadEdit:
 		return []string{"file", "notice", "nothing"}
 	// The edit is in both saves, so a patch touches no change since the first.
-	case s.Style == "patch" && (hasReadEdit || s.ScannedSave == 1):
+	case isPartial && (hasReadEdit || s.ScannedSave == 1 && (s.IsMerged || sharesHandle)):
 		return []string{"file", "notice", "auxiliary notice"}
+	// A database in the colleague's office sends the same requests.
+	case sharesHandle && s.Locks && s.ReadBlockCount == staleBlockCount:
+		return []string{"file", "notice", "auxiliary notice"}
+	case sharesHandle && s.ReadBlockCount > 0, s.ScannedSave == 1 && (isPartial || s.SplitIndex == editedBlock && s.Reopens):
+		return []string{"file", "notice"}
 	case hasReadEdit, s.Style == "delete", s.IsStream:
 		return []string{"file", "notice"}
 	case s.Locks && s.ReadBlockCount > 0 && s.Colleague != "A" && (s.Style == "patch" || s.IsMerged):

@@ -93,7 +93,8 @@ func getRequiredPatchProtection(e *Evidence, results *comparisonResults, lacksVe
 	switch {
 	case written == OriginNewer && !e.HasSeveralOtherVersions:
 		return protectionNone
-	case e.Handle == HandleShared && e.Patch.OverwritesMostData && written != OriginNewer && unread == OriginNewer:
+	case e.Handle == HandleShared && e.Patch.OverwritesMostData && unread == OriginNewer &&
+		(written != OriginNewer || !e.Patch.IsLocked || e.Patch.OverwritesUnreadData):
 		return protectionListedNotice
 	case written == OriginNewer || unread == OriginNewer:
 		return protectionAuxiliaryNotice
@@ -130,7 +131,7 @@ func TestEveryDecisionMeetsTheTable(t *testing.T) {
 		}},
 		"partial save": {OperationSave, func(e *Evidence) []*bool {
 			return []*bool{&e.IsOwnSave, &e.Patch.OverwritesData, &e.Patch.IsLocked, &e.Patch.FollowsPatch, &e.Patch.IsBesideWriter, &e.Patch.IsLocalVersion,
-				&e.Patch.HasRead, &e.Patch.OverwritesMostData}
+				&e.Patch.HasRead, &e.Patch.OverwritesUnreadData, &e.Patch.OverwritesMostData}
 		}},
 		"programs": {OperationSave, func(e *Evidence) []*bool {
 			p := &e.Programs

@@ -160,6 +160,8 @@ func KeepsOtherBytes(keptBytes, sizeBytes int64) bool { return 2*keptBytes >= si
 type PatchEvidence struct {
 	// OverwritesData is set unless the save only appends, or only writes named streams.
 	OverwritesData bool
+	// OverwritesUnreadData is set if the handle has not read all of that data before.
+	OverwritesUnreadData bool
 	// OverwritesMostData is set if it writes over half of the version, read or not.
 	OverwritesMostData bool
 	// IsLocked is set if the device has taken a byte-range lock, or writes under a rollback journal.
@@ -217,7 +219,8 @@ const (
 	CompareSaveOrDefer
 	// CompareWrittenRanges gives OriginOlder if a patch changes a byte in which the current version differs from the device's
 	// view, or continues data that it has cut off, and OriginNewer if it does neither. Writing the bytes that another device
-	// has appended gives OriginLikelyNewer, because both may have added the same row.
+	// has appended gives OriginLikelyNewer, because both may have added the same row. So does changing a byte that differs only from an
+	// earlier version that the device may have.
 	CompareWrittenRanges
 	// CompareUnreadRanges is CompareWrittenRanges for the bytes that the handle has not read. Beside another writer, it is about
 	// the version that the handle was opened on, because package openfile has judged the later ones.

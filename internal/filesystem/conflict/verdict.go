@@ -218,8 +218,9 @@ func decideSharedWrite(evidence Evidence, compare Comparer) Decision {
 		return Decision{}
 	}
 	decision := decideUnreadWrites(verdict, evidence.Patch, compare)
-	// An editor may read the file only to make a backup.
-	if decision.IsUnproven && evidence.Patch.OverwritesMostData && compare(CompareWrittenRanges) != OriginNewer {
+	// An editor may read the file only to make a backup. A database locks, and reads each page that it writes.
+	if patch := evidence.Patch; decision.IsUnproven && patch.OverwritesMostData &&
+		(!patch.IsLocked || patch.OverwritesUnreadData || compare(CompareWrittenRanges) != OriginNewer) {
 		return markReplaced
 	}
 	return decision

@@ -37,10 +37,10 @@ func (p contentPrefix) isKnown() bool { return p.content != nil && p.size >= 0 }
 
 // comparisonKey holds the save IDs of a comparison's saved and newer versions.
 type comparisonKey struct {
-	savedID, newerID uint64
-	kind             conflict.Comparison
-	includesStreams  bool
-	isRebase         bool
+	savedID, newerID   uint64
+	kind               conflict.Comparison
+	includesStreams    bool
+	isRebase, isSeries bool
 }
 
 // comparison asks for the origin of saved. If older is unknown, only equality with newer can show it.

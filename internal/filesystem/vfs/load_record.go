@@ -342,7 +342,7 @@ func (v *Volume) ImportLoadRecords(user, site string, records []*record.LocatedL
 				return err
 			}
 			t.putRecord(localKey, located.Record)
-			return t.addDevicePath([]uint64{located.PathHash}, Client{User: user, GUID: [16]byte(located.ClientGuid)}, key.DirectoryID)
+			return errors.Join(t.resumeReviews(key, user), t.addDevicePath([]uint64{located.PathHash}, Client{User: user, GUID: [16]byte(located.ClientGuid)}, key.DirectoryID))
 		})
 		if err != nil {
 			return err

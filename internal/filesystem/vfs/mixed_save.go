@@ -37,8 +37,12 @@ func (h *fileHandle) keepMixedSaves(ctx context.Context) error {
 // version, so it goes on top of that. The device's view with the same writes becomes a conflict copy. It can fail like getOrigin.
 func (t *transaction) keepUnrebasedPatch(check *saveCheck) error {
 	isStalePatch := check.Verdict == conflict.VerdictDiverged && check.origins[conflict.CompareWrittenRanges] == conflict.OriginOlder
-	isDatabase := check.evidence.Patch.IsLocked && check.origins[conflict.CompareReadRanges] == conflict.OriginNewer // It has no other document.
-	if !isStalePatch || isDatabase || check.Rebases || check.rebased != nil || check.evidence.Patch.IsBesideWriter {
+	if !isStalePatch || check.Rebases || check.rebased != nil || check.evidence.Patch.IsBesideWriter {
+		return nil
+	}
+	// Writers that lock share one document, unless one adds an increment to the end that it has loaded.
+	isIncrement := len(decodeRanges(check.draft.OverwrittenRanges).subtract(rangeSet{{0, check.getView().getSize()}})) > 0
+	if check.evidence.Patch.IsLocked && (!isIncrement || check.origins[conflict.CompareReadRanges] == conflict.OriginNewer) {
 		return nil
 	}
 	content, err := t.rebaseWrites(check, check.getView())

@@ -3,6 +3,7 @@ package vfs
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -83,6 +84,38 @@ func (t *transaction) putReview(review *record.SaveReview) {
 	t.onCommit(func() { t.volume.queueReview(review) })
 }
 
+func makeSuspendedPrefix(key namespace.Key, user string) []byte {
+	return makeLocalKey(suspendedTable, key.DirectoryID, key.Name, user)
+}
+
+// suspendReview keeps review for resumeReviews. The save's mark retains the replaced version as long as the file exists.
+func (t *transaction) suspendReview(review *record.SaveReview) {
+	suspended := proto.CloneOf(review)
+	suspended.Time = t.volume.now().UnixNano()
+	key := namespace.NewKey(t.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)
+	t.putRecord(binary.BigEndian.AppendUint64(makeSuspendedPrefix(key, review.Client.User), review.SaveId), suspended)
+}
+
+// resumeReviews repeats the suspended reviews of the saves by user at key, of which a load record has arrived.
+func (t *transaction) resumeReviews(key namespace.Key, user string) error {
+	var localKeys [][]byte
+	var reviews []*record.SaveReview
+	err := scanRecords(t.View, makeSuspendedPrefix(key, user), func(localKey []byte, review *record.SaveReview) {
+		localKeys, reviews = append(localKeys, slices.Clone(localKey)), append(reviews, review)
+	})
+	if err != nil || len(reviews) == 0 {
+		return err
+	}
+	shown, err := t.Lookup(key)
+	for index, review := range reviews {
+		if t.PutLocal(localKeys[index], nil); shown.IsLive() {
+			review.IsDelayed = false
+			t.putReview(review)
+		}
+	}
+	return err
+}
+
 func (v *Volume) runReview(ctx context.Context, saveID uint64) (isDone bool) {
 	var review *record.SaveReview
 	err := v.read(func(view *replica.View) (err error) {
@@ -145,6 +178,8 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 			delayed := proto.CloneOf(review)
 			delayed.IsDelayed, delayed.WasCurrent = true, review.WasCurrent && decision.Verdict == conflict.VerdictCurrent
 			t.putReview(delayed)
+		} else if review.IsDelayed && !review.WasCurrent && found.state == conflict.RecordNone && decision.Verdict != conflict.VerdictDiverged {
+			t.suspendReview(review)
 		}
 		if hasNotice := !review.WasCurrent && unrecorded == nil; hasNotice && decision.Verdict == conflict.VerdictAmbiguous {
 			return nil

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"bytes"
 	"cmp"
 	"hash/crc64"
 	"slices"
@@ -129,11 +130,35 @@ func (v *Volume) resolveShortName(view *replica.View, parentID uint64, shortName
 	if longName, exists := v.longNames.Get(shortKey); exists && len(matches) == 0 && err == nil {
 		matches = []string{longName}
 	}
+	if len(matches) == 0 && err == nil {
+		return v.findRemovedByShortName(view, parentID, shortName)
+	}
 	if len(matches) != 1 {
 		return child{}, err
 	}
 	v.longNames.Set(shortKey, matches[0], len(shortName)+len(matches[0]))
 	return v.lookUpChild(view, parentID, matches[0])
+}
+
+// findRemovedByShortName finds a removed file with shortName among the names of the load records, which outlast a restart.
+func (v *Volume) findRemovedByShortName(view *replica.View, parentID uint64, shortName string) (child, error) {
+	var lastName []byte
+	isFound, nameCount := false, 0
+	err := view.ScanLocal(makeLocalKey(loadTable, parentID), func(localKey, _ []byte) bool {
+		if name, _, _ := bytes.Cut(localKey[localKeyPrefixBytes:], []byte{0}); !bytes.Equal(name, lastName) {
+			lastName, nameCount = bytes.Clone(name), nameCount+1
+			isFound = strings.EqualFold(namespace.DeriveShortName(string(name)), shortName)
+		}
+		return !isFound && nameCount < maxShortNameScanCount
+	})
+	if err != nil || !isFound {
+		return child{}, err
+	}
+	shown, err := view.Lookup(namespace.Key{DirectoryID: parentID, Name: string(lastName)})
+	if err != nil || !shown.Version.GetIsTombstone() {
+		return child{}, err
+	}
+	return v.lookUpChild(view, parentID, shown.Version.Name)
 }
 
 // getListedName returns the name by which Windows can open the entry storedName, preferably the one that

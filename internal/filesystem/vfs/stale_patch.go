@@ -57,7 +57,9 @@ func (t *transaction) describeWrites(check *saveCheck) (err error) {
 		return nil
 	}
 	written := decodeRanges(draft.OverwrittenRanges)
-	t.extendSeries(check, written)
+	if err := t.extendSeries(check, written); err != nil {
+		return err
+	}
 	undoesTruncation := size == 0 && check.found.state == conflict.RecordOther && draft.IsDataModified
 	if undoesTruncation && !draft.WasTruncated { // It may be an append.
 		origin, err := t.getOrigin(newComparison(check.incoming, check.replaced.version, check.found))
@@ -73,7 +75,8 @@ func (t *transaction) describeWrites(check *saveCheck) (err error) {
 		OverwritesData: overwritesData(draft, size), IsLocked: draft.IsLocked, FollowsPatch: check.found.Record.GetUnloadedDataId() != 0,
 		IsBesideWriter:     draft.FirstBase != nil && !t.volume.haveSameData(draft.FirstBase, check.getOriginal()),
 		OverwritesMostData: coversMostData(written, check.replaced.version), HasRead: len(draft.ReadRanges) > 0,
-		IsLocalVersion: t.volume.isLocalVersion(check.found, cmp.Or(draft.FirstBase, check.getOriginal())),
+		OverwritesUnreadData: len(listUnreadRanges(draft).clip(size)) > 0,
+		IsLocalVersion:       t.volume.isLocalVersion(check.found, cmp.Or(draft.FirstBase, check.getOriginal())),
 	}
 	return nil
 }
@@ -107,15 +110,15 @@ func countUnwrittenBytes(series *record.WriteSeries) int64 {
 }
 
 // extendSeries sets the series of check, whose draft has the ranges written, and what follows from it. Each flush of a slow save
-// can become a version, and a save may open its file again for each part.
-func (t *transaction) extendSeries(check *saveCheck, written rangeSet) {
+// can become a version, and a save may open its file again for each part. It can fail like getOrigin.
+func (t *transaction) extendSeries(check *saveCheck, written rangeSet) error {
 	draft, replaced := check.draft, check.replaced.version
 	if draft.RewrittenBase != nil { // An earlier release has recorded the draft.
 		check.rewritten, check.isRewrite = t.retainEarlierVersion(draft.RewrittenBase, replaced.Name), true
-		return
+		return nil
 	}
 	if !draft.IsDataModified || draft.IsNew || check.evidence.Handle == conflict.HandleShared {
-		return
+		return nil
 	}
 	var unread rangeSet
 	if draft.KeptBytes < namespace.DataSize(replaced) || !draft.IsLocked { // Under a rollback journal, every page counts as read and kept.
@@ -125,7 +128,7 @@ func (t *transaction) extendSeries(check *saveCheck, written rangeSet) {
 		}
 	}
 	base := replaced
-	continuesSeries := t.continuesSeries(check, written)
+	continuesSeries, err := t.continuesSeries(check, written)
 	if continuesSeries {
 		earlier := check.found.Record.Series
 		base, check.rewritten = earlier.Base, t.retainEarlierVersion(earlier.Base, replaced.Name)
@@ -135,22 +138,37 @@ func (t *transaction) extendSeries(check *saveCheck, written rangeSet) {
 	}
 	check.series = &record.WriteSeries{Base: base, Ranges: encodeRanges(unread)}
 	check.isRewrite = continuesSeries && !conflict.KeepsOtherBytes(countUnwrittenBytes(check.series), namespace.DataSize(base))
+	return err
 }
 
 // continuesSeries reports whether the draft of check, with the ranges written, can be the next part of the device's last save.
-func (t *transaction) continuesSeries(check *saveCheck, written rangeSet) bool {
-	loaded, draft := check.found.Record, check.draft
-	if loaded.GetSeries() == nil || !check.found.isLocalAndOwn() || loaded.UnloadedDataId != namespace.GetDataID(check.replaced.version) {
-		return false
+// It can fail like getOrigin.
+func (t *transaction) continuesSeries(check *saveCheck, written rangeSet) (bool, error) {
+	loaded, draft, replaced := check.found.Record, check.draft, check.replaced.version
+	if loaded.GetSeries() == nil || !check.found.isLocalAndOwn() || loaded.UnloadedDataId != namespace.GetDataID(replaced) {
+		return false, nil
 	}
-	if isSameHandle := draft.FirstBase != nil; isSameHandle {
-		return true
+	if isSameHandle := draft.FirstBase != nil; isSameHandle || t.volume.getAge(loaded.Time) > savestep.GapTimeout {
+		return isSameHandle, nil
 	}
-	// A rewrite that overlaps the series is another save, which replaces those writes too. A resize marks the last byte.
-	written = written.clip(namespace.DataSize(check.incoming) - 1)
-	isDisjoint := written.subtract(decodeRanges(loaded.Series.Ranges)).countBytes() == written.countBytes()
-	mayBeDatabase := len(draft.ReadRanges) > 0
-	return t.volume.getAge(loaded.Time) <= savestep.GapTimeout && !mayBeDatabase && (isPartialWrite(draft) || isDisjoint)
+	if mayBeDatabase := len(draft.ReadRanges) > 0 && !check.found.state.HasVersion(); isPartialWrite(draft) {
+		return !mayBeDatabase, nil
+	}
+	written = written.clip(namespace.DataSize(check.incoming) - 1) // A resize marks the last byte.
+	if isDisjoint := written.subtract(decodeRanges(loaded.Series.Ranges)).countBytes() == written.countBytes(); isDisjoint || len(loaded.Layers) == 0 {
+		return isDisjoint, nil
+	}
+	// A rewrite that changes the earlier parts is another save, which replaces those writes too.
+	saved, earlierRanges := getData(check.incoming), decodeRanges(loaded.Layers[len(loaded.Layers)-1].Ranges)
+	request := &comparison{key: comparisonKey{savedID: check.incoming.SaveId, newerID: replaced.SaveId, isSeries: true}}
+	request.evaluate = func(ctx context.Context) (result comparisonResult) {
+		if hasChange, _ := t.volume.findChange(ctx, deviceView{loaded: saved}, getData(replaced), contentPrefix{}, earlierRanges); !hasChange {
+			result.origin = conflict.OriginNewer
+		}
+		return result
+	}
+	origin, err := t.getOrigin(request)
+	return origin == conflict.OriginNewer, err
 }
 
 // retainEarlierVersion returns version with name, and with content that is valid until the transaction ends. It returns nil
@@ -183,8 +201,16 @@ func (t *transaction) comparePatch(check *saveCheck, kind conflict.Comparison) (
 		if len(written) == 0 {
 			return conflict.OriginNewer, nil
 		}
+		var earlier deviceView // The device may have read its last version only in the background.
+		if loaded := check.found.Record; loaded != nil && !check.found.NamesCurrentVersion {
+			earlier = deviceView{getPreviousData(loaded), view.layers}
+		}
 		request.evaluate = func(ctx context.Context) comparisonResult {
-			return comparisonResult{origin: v.findPatchOrigin(ctx, view, current, saved, written)}
+			origin := v.findPatchOrigin(ctx, view, current, saved, written)
+			if origin == conflict.OriginNewer && earlier.loaded.isKnown() && v.findPatchOrigin(ctx, earlier, current, saved, written) != origin {
+				origin = conflict.OriginLikelyNewer
+			}
+			return comparisonResult{origin: origin}
 		}
 		return t.getOrigin(request)
 	}

@@ -42,6 +42,7 @@ const (
 	// Package pin reads 'p'.
 
 	directoryChangeTable = 'D' // Directory ID: DirectoryChange.
+	suspendedTable       = 'W' // Directory ID, folded name, user, then save ID: SaveReview that waits for an import of load records.
 	temporaryTable       = 'T' // Parent ID, folded name, user, then client GUID: TemporaryDirectory.
 )
 
@@ -135,7 +136,7 @@ func scanRecordsIf[T any, P messagePointer[T]](view *replica.View, prefix []byte
 // PutLocal also requires the scope of key.
 func (t *transaction) PutLocal(key, value []byte) {
 	switch key[0] {
-	case loadTable, lockTable, nameTable, recentDeleteTable, timeTable:
+	case loadTable, suspendedTable, lockTable, nameTable, recentDeleteTable, timeTable:
 		_ = t.RequireScope(binary.BigEndian.Uint64(key[1:]))
 	case pathTable: // A path has one directory at a time.
 	case documentTable, streamTable: // A document is in one directory at a time.
@@ -238,6 +239,7 @@ func (v *Volume) expireRecords(ctx context.Context) error {
 			expireTable[record.VacatedName](ctx, v, vacatedTable, 0),
 			expireTable[record.DirectoryChange](ctx, v, directoryChangeTable, 0),
 			expireTable[record.TemporaryDirectory](ctx, v, temporaryTable, 0),
+			expireTable[record.SaveReview](ctx, v, suspendedTable, 0),
 			v.expireAliases(),
 		} {
 			if err != nil && ctx.Err() == nil {

@@ -162,7 +162,8 @@ func (t *transaction) judgeStreamWrite(check *saveCheck, write *record.StreamWri
 	if err != nil || replaced == nil || replaced.Size == 0 && !mayRestoreEnd {
 		return conflict.Decision{}, err
 	}
-	evidence.Name, evidence.WasJudged = conflict.ClassifyName(check.key.Name, shown), write.WasJudged
+	// The merge accepts any write after a read, which may have been a scanner's or for a backup.
+	evidence.Name, evidence.WasJudged = conflict.ClassifyName(check.key.Name, shown), write.WasJudged && evidence.Record != conflict.RecordBoth
 	evidence.CopiesAmbiguous = t.volume.copiesAmbiguous(t.View, check.key)
 	evidence.KeepsOtherBytes, evidence.Patch = write.IsPartial, conflict.PatchEvidence{OverwritesData: true, IsLocked: write.IsLocked}
 	decision := conflict.Decide(evidence, func(conflict.Comparison) (origin conflict.Origin) {

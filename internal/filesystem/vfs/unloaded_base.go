@@ -137,7 +137,7 @@ func (t *transaction) judgeCarriedPatch(stream *openStream, base unloadedBase) (
 	}
 	evidence := conflict.Evidence{Name: conflict.ClassifyName(file.name, base.version), BaseEvidence: found.describeBase(base.version), Handle: conflict.HandleShared}
 	evidence.Patch = conflict.PatchEvidence{
-		OverwritesData: true, OverwritesMostData: coversMostData(base.written, base.version),
+		OverwritesData: true, OverwritesUnreadData: len(base.unread) > 0, OverwritesMostData: coversMostData(base.written, base.version),
 		IsLocked: base.isLocked, HasRead: !base.precedesReads, IsLocalVersion: v.isLocalVersion(found, base.version),
 	}
 	deviceID := namespace.NewAuthor(base.client.User, base.client.GUID, "").DeviceId

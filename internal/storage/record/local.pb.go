@@ -762,7 +762,9 @@ type SaveReview struct {
 	// The save has got no notice so far.
 	WasCurrent bool `protobuf:"varint,81,opt,name=was_current,json=wasCurrent,proto3" json:"was_current,omitempty"`
 	// The keys in the path table of the directory's path at the save. It may have been replaced since.
-	PathHashes    []uint64 `protobuf:"fixed64,120,rep,packed,name=path_hashes,json=pathHashes,proto3" json:"path_hashes,omitempty"`
+	PathHashes []uint64 `protobuf:"fixed64,120,rep,packed,name=path_hashes,json=pathHashes,proto3" json:"path_hashes,omitempty"`
+	// When the review began to wait for an import of load records, in Unix nanoseconds.
+	Time          int64 `protobuf:"varint,121,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -893,6 +895,13 @@ func (x *SaveReview) GetPathHashes() []uint64 {
 		return x.PathHashes
 	}
 	return nil
+}
+
+func (x *SaveReview) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 // DirectoryAlias keeps the old name of a remotely renamed directory usable.
@@ -1325,7 +1334,7 @@ const file_local_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vclient_guid\x18\x04 \x01(\fR\n" +
 	"clientGuid\x12$\n" +
-	"\x0eearly_save_ids\x18\x05 \x03(\x06R\fearlySaveIds\"\xb3\x04\n" +
+	"\x0eearly_save_ids\x18\x05 \x03(\x06R\fearlySaveIds\"\xc7\x04\n" +
 	"\n" +
 	"SaveReview\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12!\n" +
@@ -1346,7 +1355,8 @@ const file_local_proto_rawDesc = "" +
 	"\vwas_current\x18Q \x01(\bR\n" +
 	"wasCurrent\x12\x1f\n" +
 	"\vpath_hashes\x18x \x03(\x06R\n" +
-	"pathHashes\"\x8f\x02\n" +
+	"pathHashes\x12\x12\n" +
+	"\x04time\x18y \x01(\x03R\x04time\"\x8f\x02\n" +
 	"\x0eDirectoryAlias\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +

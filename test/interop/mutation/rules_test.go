@@ -237,7 +237,7 @@ var mutations = map[string]mutation{
 		{"replication/replica/file_ids.go", "for index := 0; index < len(candidates) &&", "for index := 0; movedTo != nil && index < 1 &&"},
 	}},
 	"flushes do not split a save into partial writes": {lostEdit, []edit{
-		{"filesystem/vfs/stale_patch.go", "continuesSeries := t.continuesSeries(check, written)", "continuesSeries := false"},
+		{"filesystem/vfs/stale_patch.go", "continuesSeries, err := t.continuesSeries(check, written)", "continuesSeries, err := false, error(nil)"},
 	}},
 	"a save renames its own temporary file": {"another site's temporary file", []edit{
 		{"filesystem/vfs/open.go", "if options.FollowsOwnTemporaryFile {", "if false {"},
