@@ -41,6 +41,7 @@ func (h *fileHandle) Flush(ctx context.Context) error {
 			return err
 		}
 		h.adoptEmptyData()
+		h.recordFlushedOverwrite()
 		if err := h.flushWrites(ctx, b); err != nil {
 			return err
 		}

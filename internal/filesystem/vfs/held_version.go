@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -22,11 +23,14 @@ type heldVersion struct {
 	cause   record.HeldVersion_Cause
 }
 
-// unfinishedSave is a save of writer that the close of another handle has made the successor of base.
+// unfinishedSave is a save of writer that the close of another handle has made the successor of base, or an overwrite that
+// a flush has.
 type unfinishedSave struct {
 	writer *fileHandle
 	// base is nil if there is no such save. Its content is not retained.
 	base *record.Version
+	// isOverwrite means that only a close ends it, since clients also flush in the middle of one.
+	isOverwrite bool
 }
 
 // listHeldVersions needs node.mu.
@@ -119,16 +123,27 @@ func (h *fileHandle) recordUnfinishedSave() {
 	}
 	replacesBytes := len(s.evidence.written.clip(namespace.DataSize(b.base.version))) > 0
 	if replacesBytes && s.unfinished.base == nil {
-		s.unfinished = unfinishedSave{s.writers[index], b.base.version}
+		s.unfinished = unfinishedSave{writer: s.writers[index], base: b.base.version}
 	}
 }
 
-// finishSave goes with a flush or close of h, which saves all of its writes. The caller does not hold node.mu.
+// recordFlushedOverwrite precedes the commit by a flush of h. The caller does not hold node.mu.
+func (h *fileHandle) recordFlushedOverwrite() {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	s, b := h.session, h.branch
+	if !s.isOverwriter() || s.getFailure() != nil || b.isNew || s.unfinished.isOverwrite || !isRestorable(h.openedKey, namespace.DataSize(b.base.version)) {
+		return
+	}
+	s.unfinished = unfinishedSave{writer: s.writers[len(s.writers)-1], base: cmp.Or(s.unfinished.base, b.base.version), isOverwrite: true}
+}
+
+// finishSave goes with a flush or close of h, which saves all of its writes. It needs the operationLock, and not node.mu.
 func (h *fileHandle) finishSave() {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
-	if s := h.session; s != nil && s.unfinished.writer == h {
-		s.unfinished = unfinishedSave{}
+	if s := h.session; s != nil && s.unfinished.writer == h && (h.isClosed || !s.unfinished.isOverwrite) {
+		s.unfinished, h.branch.isSynced = unfinishedSave{}, false // A power loss would bring the record back.
 		h.node.refreshRecords()
 		h.node.retireUnusedRecord()
 	}

@@ -146,6 +146,9 @@ func (h *fileHandle) withdrawFlush() {
 	h.markDirty()
 	b := h.branch
 	s.hasEmptied, s.stream.committedBufferID = true, 0
+	if s.unfinished.base == b.base.version {
+		s.unfinished = unfinishedSave{}
+	}
 	s.evidence.base, s.evidence.isNew = b.base.version, b.isNew
 	if !b.isNew {
 		s.removedStreams, b.metadata = b.base.version.Streams, withContentTimes(b.metadata, b.base.version.Metadata)

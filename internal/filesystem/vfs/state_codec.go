@@ -218,6 +218,7 @@ func (s *session) visit(c *statecodec.Codec) {
 	c.Bool(&s.isRollbackJournal)
 	statecodec.Pointer(c, &s.unfinished.writer, (*fileHandle).visit)
 	statecodec.SharedMessage(c, &s.unfinished.base)
+	c.Bool(&s.unfinished.isOverwrite)
 	s.evidence.visit(c)
 }
 

@@ -62,7 +62,7 @@ var stateFields = map[string]statefields.Fields{
 		Derived:  "stream handleCount hasPendingLock log",
 		Refusing: "refusalErr isLogOutdated",
 	},
-	"vfs.unfinishedSave": {Recorded: "writer base"},
+	"vfs.unfinishedSave": {Recorded: "writer base isOverwrite"},
 	"vfs.sessionEvidence": {
 		Recorded: "base isNew firstBase hasLoadedFirstBase excusedWrites isFirstBaseExcused skipped wasTruncated hasLocked usesJournal " +
 			"followsUpdates written own unread read",
