@@ -9,3 +9,5 @@
 - **Tests:** `TestFailureAfterFlushOfTruncatingOpenEmptiesNothing`, `TestKernelIsRecognizedWithoutLease`, `TestTruncatingOpenOfLinuxSavesNothing`, and `test/regression/run.py clients-2`.
 - **Costs and limits:** `TestFlushOfEmptiedFileIsSaved` guards the deliberate case. Only the 6.1 kernel was traced. One that is not recognized takes one more sync for each such open, and a failure in that round trip leaves the file empty, with its last version in the history.
   `open_files/unrecognized_truncating_open_empties_file.py` shows that with a raw client, as an expected failure. Its requests are those of the deliberate case, so only recognizing the client can fix it.
+- **Report:** a flush that has overwritten or emptied a file holds the replaced version until the handle closes. If the handle is lost, that version gets a notice, whichever client sent it (`test/scenarios/testdata/flushed_overwrites.txt`).
+  A close after such a flush takes one more sync, and a complete overwrite whose handle is lost gets a needless notice. The name still has the empty file: restoring it would undo an acknowledged flush, which is suspect-2.

@@ -1,6 +1,5 @@
-# spec-6: a Mac read the old version cut to the new size
+# spec-6: a Windows program's shared handle keeps its computer's listings at the old size (open)
 
-- **Found by:** a model's review of 9e351ba. No Mac was used.
-- **Cause:** Only Linux got the size of its open version in listings.
-- **Fix:** Every client does whose handle has a lease key and denies no sharing. A Windows program with such a handle keeps its computer's listings at that version too.
-- **Test:** `test/regression/run.py spec-6`.
+- **Found by:** a tester (a model).
+- **Cause:** `listPinnedVersions` applies to every client with a lease key and all sharing.
+- **Failed attempt:** applying it only to recognized Linux and macOS clients. `TestListingHasSizeOfVersionBehindSharedHandle` demands it for any client, since one that reuses the handle would read the old version cut to the new size.
