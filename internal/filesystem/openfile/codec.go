@@ -119,11 +119,15 @@ func (v streamVisitor) visitState(s *state, c *statecodec.Codec) {
 func (v streamVisitor) visitWrites(writes *writeMap, length int, c *statecodec.Codec) {
 	var e extent
 	var offset int64
+	var id writeID
 	visitExtent := func() {
-		c.Range(&e.Start, &e.End, &offset)
-		v.visitWriteID(&e.id, c)
+		if c.Range(&e.Start, &e.End, &offset); c.IsPresent(e.id != id) {
+			id = e.id
+			v.visitWriteID(&id, c)
+		}
+		e.id = id
 	}
-	if !c.IsDecoding() {
+	if c.Reserve(length); !c.IsDecoding() {
 		for e = range writes.listOverlapping(rangeFrom(0)) {
 			visitExtent()
 		}

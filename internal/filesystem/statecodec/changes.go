@@ -8,6 +8,9 @@ import (
 	"sitefs/internal/storage/record"
 )
 
+// comparedBlockBytes are compared at once while sections are equal.
+const comparedBlockBytes = 128
+
 // ListChanges returns what makes next of previous.
 func ListChanges(previous, next [][]byte) (changes []*record.SectionChange) {
 	for index, section := range next {
@@ -19,11 +22,15 @@ func ListChanges(previous, next [][]byte) (changes []*record.SectionChange) {
 			continue
 		}
 		prefixBytes, suffixBytes, limit := 0, 0, min(len(earlier), len(section))
-		for prefixBytes < limit && earlier[prefixBytes] == section[prefixBytes] {
-			prefixBytes++
+		for _, step := range [...]int{comparedBlockBytes, 1} {
+			for prefixBytes+step <= limit && bytes.Equal(earlier[prefixBytes:][:step], section[prefixBytes:][:step]) {
+				prefixBytes += step
+			}
 		}
-		for prefixBytes+suffixBytes < limit && earlier[len(earlier)-1-suffixBytes] == section[len(section)-1-suffixBytes] {
-			suffixBytes++
+		for _, step := range [...]int{comparedBlockBytes, 1} {
+			for end := suffixBytes + step; prefixBytes+end <= limit && bytes.Equal(earlier[len(earlier)-end:][:step], section[len(section)-end:][:step]); end += step {
+				suffixBytes = end
+			}
 		}
 		changes = append(changes, &record.SectionChange{
 			Index: uint32(index), PrefixBytes: uint32(prefixBytes), SuffixBytes: uint32(suffixBytes), Data: section[prefixBytes : len(section)-suffixBytes],

@@ -105,6 +105,10 @@ func (c *Codec) Bool(values ...*bool) {
 
 // IsPresent encodes isPresent, and returns it or the decoded value.
 func (c *Codec) IsPresent(isPresent bool) bool {
+	if !c.isDecoding && !isPresent {
+		c.current = append(c.current, 0)
+		return false
+	}
 	c.Bool(&isPresent)
 	return isPresent
 }
@@ -170,11 +174,22 @@ func Slice[S ~[]T, T any](c *Codec, list *S, visit func(*T, *Codec)) {
 
 // Range visits one of an ordered sequence of ranges. offset is the end of the previous one, and becomes that of this one.
 func (c *Codec) Range(start, end, offset *int64) {
-	gap, length := *start-*offset, *end-*start
-	if Integer(c, &gap, &length); c.isDecoding {
+	if c.isDecoding {
+		var gap, length int64
+		Integer(c, &gap, &length)
 		*start, *end = *offset+gap, *offset+gap+length
+	} else { // Nearly all of a large state is ranges.
+		c.current = binary.AppendVarint(binary.AppendVarint(c.current, *start-*offset), *end-*start)
 	}
 	*offset = *end
+}
+
+// Reserve makes room for rangeCount typical ranges.
+func (c *Codec) Reserve(rangeCount int) {
+	const rangeBytes = 8
+	if !c.isDecoding {
+		c.current = slices.Grow(c.current, rangeCount*rangeBytes)
+	}
 }
 
 // Ranges visits an ordered list of ranges. A long one has its own section.
@@ -182,6 +197,7 @@ func Ranges[S ~[]T, T any](c *Codec, list *S, getBounds func(*T) (start, end *in
 	const minSectionLength = 16
 	length, offset := len(*list), int64(0)
 	visit := func() {
+		c.Reserve(length)
 		for index := 0; index < length && c.IsValid(); index++ {
 			if c.isDecoding {
 				*list = append(*list, *new(T))

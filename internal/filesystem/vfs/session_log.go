@@ -81,7 +81,12 @@ func (s *session) getContent() *streamContent { return s.stream.contents[s.state
 
 // appendToLog journals the state of a dirty session. writeTime is the time that a change has just given the file, or zero.
 func (s *session) appendToLog(writeTime time.Time) error {
-	return s.stream.branch.node.appendToLogs(s, writeTime)
+	file := s.stream.branch.node
+	err := file.appendToLogs(s, writeTime)
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	file.unconfirmed.endsWithWrite = err == nil
+	return err
 }
 
 // listOutdatedSessions returns writer, which may be nil, and the dirty sessions that need an entry. It also needs node.mu.
@@ -102,6 +107,7 @@ func (n *node) listOutdatedSessions(writer *session) (outdated []*session) {
 // appendToLogs journals the outdated logs and the state of n. It returns an error only for writer, which may be nil.
 func (n *node) appendToLogs(writer *session, writeTime time.Time) error {
 	n.mu.Lock()
+	n.unconfirmed.endsWithWrite = false
 	var outdated []*session
 	var writerErr error
 	for _, s := range n.listOutdatedSessions(writer) {
@@ -237,7 +243,10 @@ func (s *session) describeForLog(log sessionLog) *record.SessionDescription {
 func (n *node) updateLogs() {
 	_ = n.sealHeldVersions(context.Background()) // The next flush repeats it, and fails.
 	_ = n.appendToLogs(nil, time.Time{})         // It returns no error without a writer.
+	n.updateRecordsAfterLogs()
+}
 
+func (n *node) updateRecordsAfterLogs() {
 	// The records go first: with the old ones and no log, a session would seem to have written nothing.
 	n.mu.Lock()
 	if n.record != nil {
@@ -282,6 +291,8 @@ func (n *node) endUnusedLogs() (suspended []*cache.WorkingCopy) {
 // confirmation describes the journal's records that must survive a kill and a takeover before a request is answered.
 type confirmation struct {
 	isDue, hasFileBytes bool
+	// endsWithWrite means that the logs and the state are up to date, because the request has just appended a write.
+	endsWithWrite bool
 	// waitingCount is the number of requests that wait for earlier records, and fileByteCount that of those with
 	// hasFileBytes. Later records are of no use without these.
 	waitingCount, fileByteCount int
@@ -293,7 +304,15 @@ func (c *confirmation) add(hasFileBytes bool) {
 
 // releaseAndConfirm releases the operationLock of n, so that the next write need not wait for this one's standby.
 func (v *Volume) releaseAndConfirm(n *node) error {
-	n.updateLogs()
+	n.mu.Lock()
+	endsWithWrite := n.unconfirmed.endsWithWrite
+	n.mu.Unlock()
+	if endsWithWrite {
+		_ = n.sealHeldVersions(context.Background()) // As in updateLogs.
+		n.updateRecordsAfterLogs()
+	} else {
+		n.updateLogs()
+	}
 	n.mu.Lock()
 	due, fileByteCount := n.unconfirmed, 0
 	if due.hasFileBytes {
