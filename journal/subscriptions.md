@@ -20,6 +20,8 @@ One run of `bench --suites large-save`, with the whole cluster on 3 cores of a b
 
 ## Ending a subscription
 
+The gateway's own limit described here was removed, because an outage then served versions older than those listed ([history5-6](bugs/history5-6.md)). The limit on pushes remains.
+
 The sequencer counts the versions that it has pushed since the gateway last stated its interest, so rapid saves cannot outrun a message that ends it. The gateway counts arrivals in the name's state, for its own fetches.
 Both count only new data: a difference of generations needs no write, but counts tombstones and changes of metadata. A gateway of 9e351ba states its interest only every 10 minutes, so the limit applies only to one that asks for it.
 

@@ -11,3 +11,5 @@
 - **Third fix:** An open that only queries attributes waits in the same way, since `cp` and rclone take the size from one. Opens that delete or set attributes do not wait. `outages/stat_gives_size_of_arriving_version.py` failed before.
   Two scripts learned of the arriving version by such a query, and now add `FILE_WRITE_ATTRIBUTES` to it. Waiting for a later marker file instead let the fetch end first. The cost is one wait of up to 3 s in a `stat` for each arriving version.
 - **What remains:** A version that is still arriving after 17 s, or 6 s just after a start, is listed.
+- **Fourth fix:** A version that a listing or a query of attributes has described counts as served, so the previous one is no longer a fallback ([history5-6](history5-6.md)). A size and the next read now belong to one version, or the read fails.
+  `outages/listed_size_cuts_old_version_in_outage.py` failed before. Not covered: the size in the answer to an open that may delete or set attributes.

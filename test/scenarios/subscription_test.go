@@ -71,10 +71,10 @@ func runSubscriptionCases(t *testing.T, test func(*testing.T, *subscribedFile)) 
 	}
 }
 
-func TestThreeUnopenedVersionsEndASubscription(t *testing.T) {
+func TestSubscriptionLastsThreeDaysAfterAUse(t *testing.T) {
 	runSubscriptionCases(t, func(t *testing.T, file *subscribedFile) {
 		file.requireContent(file.latest)
-		require.Equal(t, 3, file.saveVersions(5))
+		require.Equal(t, 5, file.saveVersions(5))
 
 		link := &file.gateways[1].link
 		link.change(func(faults *linkFaults) { faults.isPartitioned = true })
@@ -86,7 +86,9 @@ func TestThreeUnopenedVersionsEndASubscription(t *testing.T) {
 			file.requireContent(file.latest)
 			require.Equal(t, 2, file.saveVersions(2))
 		}
-		require.Equal(t, 1, file.saveVersions(2))
+		file.gateways[1].clock.offset.Add(int64(73 * time.Hour))
+		file.saveVersions(3) // The sequencer's clock has not advanced, so it may push these.
+		require.Zero(t, file.saveVersions(2))
 		file.requireContent(file.latest)
 	})
 }
@@ -97,6 +99,7 @@ func TestHeaderReadNeitherStartsNorRenewsASubscription(t *testing.T) {
 		require.Zero(t, file.saveVersions(1))
 		file.requireContent(file.latest)
 		require.Equal(t, 3, file.saveVersions(3))
+		file.gateways[1].clock.offset.Add(int64(73 * time.Hour))
 		file.readHeader()
 		require.Zero(t, file.saveVersions(1))
 	})

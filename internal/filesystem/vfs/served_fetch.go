@@ -11,7 +11,6 @@ import (
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
-	"sitefs/internal/replication/feed"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/objectstore"
@@ -84,7 +83,7 @@ func (v *Volume) prefetchRemoteVersion(key namespace.Key, before, after *record.
 	isLonger := namespace.DataSize(after) > namespace.DataSize(state.Served)
 	if isPinned || isLonger && v.getAge(state.Time) < recentUseInterval && v.mayFollowAppends(key) {
 		v.config.MarkUsed(key.ObjectKey())
-	} else if err = errors.Join(err, v.countArrival(key, state, after)); !v.isSubscribed(state) {
+	} else if !v.isSubscribed(state) {
 		return err
 	}
 	if isServedReplaced && !v.config.Cache.IsCached(after.Content) {
@@ -170,7 +169,11 @@ func (v *Volume) retryPrefetch(_ context.Context, key namespace.Key) (isDone boo
 	if !v.config.IsStoreReachable() {
 		return false
 	}
-	if state, head, err := v.getServedAndHead(key); err == nil && namespace.IsLive(head) && state.Served.GetSaveId() != head.SaveId && v.mayRetryPrefetch(key, state) {
+	state, head, err := v.getServedAndHead(key)
+	if err != nil || !namespace.IsLive(head) {
+		return true
+	}
+	if isFetched := state.Served.GetSaveId() == head.SaveId && v.config.Cache.IsCached(head.Content); !isFetched && v.mayRetryPrefetch(key, state) {
 		v.prefetcher.Add(key, namespace.GetAuthorKey(head), head.Content.GetSize())
 	}
 	return true
@@ -203,7 +206,7 @@ func (v *Volume) resumePrefetches(ctx context.Context) error {
 				if err == nil && v.getAge(state.Time) < recentUseInterval {
 					key := parseNameKey(localKey)
 					shown, _ := view.Lookup(key)
-					if state.UnopenedCount < feed.MaxUnopenedVersionCount && namespace.IsLive(shown.Version) {
+					if v.isSubscribed(state) && namespace.IsLive(shown.Version) {
 						v.config.MarkUsed(key.ObjectKey()) // A restart forgets which files to ask pushes for.
 					}
 					if namespace.IsLive(shown.Version) && shown.Version.SaveId != state.Served.GetSaveId() {

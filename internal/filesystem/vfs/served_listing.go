@@ -20,25 +20,36 @@ func (v *Volume) describeFallback(view *replica.View, directoryID uint64, info *
 	return err
 }
 
-// describeFallbacks is describeFallback for a sorted page of a listing. Few names have a state, so one scan costs far
-// less than a read for each.
+// describeFallbacks is describeFallback for a sorted page of a listing.
 func (v *Volume) describeFallbacks(view *replica.View, directoryID uint64, page []Info) error {
-	if len(page) == 0 || !v.mayServeFallbacks(directoryID) {
+	if !v.mayServeFallbacks(directoryID) {
 		return nil
+	}
+	indexes, err := listIndexesWithState(view, directoryID, page)
+	for _, index := range indexes {
+		err = cmp.Or(err, v.describeFallback(view, directoryID, &page[index]))
+	}
+	return err
+}
+
+// listIndexesWithState returns the indexes in page, which is sorted, of the names that may have a state. Few names have
+// one, so one scan costs far less than a read for each.
+func listIndexesWithState(view *replica.View, directoryID uint64, page []Info) (indexes []int, err error) {
+	switch len(page) {
+	case 0:
+		return nil, nil
+	case 1:
+		return []int{0}, nil
 	}
 	start := makeLocalKey(nameTable, directoryID, namespace.FoldName(page[0].Name))
 	end := append(makeLocalKey(nameTable, directoryID, namespace.FoldName(page[len(page)-1].Name)), 0)
-	var indexes []int
-	err := view.ScanLocalRange(start, end, func(localKey, _ []byte) bool {
+	err = view.ScanLocalRange(start, end, func(localKey, _ []byte) bool {
 		if index, isListed := slices.BinarySearchFunc(page, parseNameKey(localKey).Name, compareFoldedName); isListed {
 			indexes = append(indexes, index)
 		}
 		return true
 	})
-	for _, index := range indexes {
-		err = cmp.Or(err, v.describeFallback(view, directoryID, &page[index]))
-	}
-	return err
+	return indexes, err
 }
 
 func (v *Volume) mayServeFallbacks(directoryID uint64) bool {

@@ -42,7 +42,7 @@ func (v *Volume) carryNameState(source, destination namespace.Key, moved *record
 			return nil
 		}
 		if v.isSubscribed(carried) || !v.isSubscribed(state) {
-			state.UnopenedCount, state.UnopenedDataId = carried.UnopenedCount, carried.UnopenedDataId
+			state.UnopenedCount = carried.UnopenedCount
 		}
 		state.Time = max(state.Time, carried.Time)
 		t.putRecord(makeLocalKey(nameTable, destination.DirectoryID, destination.Name), state)

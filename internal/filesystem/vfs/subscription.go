@@ -10,9 +10,9 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// A use of a file subscribes the site to its next feed.MaxUnopenedVersionCount versions, for recentUseInterval. A use is
-// a save, an open for writing, or a read of more than a header. A device that is scanning only renews one. A subscription
-// decides only what is fetched ahead: the version served stays without one (journal/subscriptions.md).
+// A use of a file subscribes the site to all its versions, for recentUseInterval. A use is a save, an open for writing, or
+// a read of more than a header. A device that is scanning only renews one. A subscription decides only what is fetched
+// ahead: the version served stays without one, until a later one is listed or opened (journal/subscriptions.md).
 
 const (
 	// maxBrowsedBytes bounds the reads that a use needs, which are otherwise half of the file.
@@ -27,7 +27,7 @@ type pendingUse struct {
 	remainingBytes int64
 }
 
-// isSubscribed reports whether the latest version that state has counted is fetched ahead.
+// isSubscribed reports whether the new versions of the name with state are fetched ahead.
 func (v *Volume) isSubscribed(state *record.NameState) bool {
 	return state.UnopenedCount < unsubscribedCount && v.getAge(state.Time) < recentUseInterval
 }
@@ -90,28 +90,6 @@ func (v *Volume) subscribe(key namespace.Key, isScanning bool) {
 		}
 		return err
 	})
-}
-
-// countArrival charges head, which has just arrived, to the subscription in state if it has new data.
-func (v *Volume) countArrival(key namespace.Key, state *record.NameState, head *record.Version) error {
-	if !v.isSubscribed(state) || !hasUncountedData(state, head) {
-		return nil
-	}
-	return v.updateIn(key.DirectoryID, func(t *transaction) error {
-		current, err := getNameState(t.View, key)
-		if err == nil && hasUncountedData(current, head) {
-			current.UnopenedCount, current.UnopenedDataId = min(current.UnopenedCount+1, unsubscribedCount), namespace.GetDataID(head)
-			state.UnopenedCount = current.UnopenedCount
-			t.putRecord(makeLocalKey(nameTable, key.DirectoryID, key.Name), current)
-		}
-		return err
-	})
-}
-
-func hasUncountedData(state *record.NameState, head *record.Version) bool {
-	dataID := namespace.GetDataID(head)
-	wasServed := state.Served != nil && dataID == namespace.GetDataID(state.Served)
-	return !wasServed && dataID != state.UnopenedDataId
 }
 
 // mayFollowAppends reports whether a handle of the file at key may go on to a longer version, which must be cached for that.

@@ -192,6 +192,9 @@ type DirectoryHandle interface {
 	// WaitForArrivals precedes a listing, so that it describes the versions that opens get. It waits for a few seconds at
 	// most for the new versions of cached files that isListed accepts, and calls prepareToBlock before each wait.
 	WaitForArrivals(ctx context.Context, isListed func(foldedName string) bool, prepareToBlock func())
+	// RecordListing precedes the delivery of page, a sorted result of List or Stat, to a client. From then on, no open gets
+	// a version earlier than those of the entries that isListed accepts. It may give an entry a Fallback instead.
+	RecordListing(ctx context.Context, page []Info, isListed func(foldedName string) bool, prepareToBlock func()) error
 }
 
 // FileHandle is the Handle of a live file or of one of its named streams.
@@ -199,6 +202,8 @@ type FileHandle interface {
 	Handle
 	// WaitForArrival is DirectoryHandle.WaitForArrivals for an open without data. If it returns true, Info may have changed.
 	WaitForArrival(ctx context.Context, prepareToBlock func()) (wasArriving bool)
+	// RecordQuery is DirectoryHandle.RecordListing for a result of Info. It does nothing after OpenData.
+	RecordQuery(ctx context.Context, info *Info, prepareToBlock func()) error
 	// RecordSkippedWrite announces a refused write that a valid update may omit. A flush without it succeeds, and reports the version that it replaces.
 	RecordSkippedWrite(offset, length int64)
 	// RecordRefusedWrite and RecordRefusedResize announce a change that the file server has refused itself.

@@ -90,6 +90,9 @@ func NewServer(config ServerConfig) *Server {
 // Serve answers gateways until ctx ends, and closes listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer s.closePeers()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { _ = s.monitor.Run(ctx) }()
 	return transport.Serve(ctx, listener, s.Secret, s.handleStream, s.Logger)
 }
 

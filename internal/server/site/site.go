@@ -258,7 +258,7 @@ func (s *Site) Run(ctx context.Context) error {
 		runAfter(s.Feed.WaitCaughtUp, s.raiseFormatVersion),
 		runAfter(s.isRecovered.Wait, s.finishStart),
 		s.repairer.Run, s.recordOrigin, s.Index.UpgradeDirectoryTimes,
-		s.uploadChanges, s.receiveState,
+		s.uploadChanges, s.receiveState, s.Monitor.Run,
 	)
 }
 

@@ -13,6 +13,13 @@ import (
 // unreachable. It exceeds the fail-over time of a replicated store.
 const UnreachableAfter = 3 * time.Second
 
+const (
+	// tickInterval is how often Monitor.Run records that the process is running.
+	tickInterval = 250 * time.Millisecond
+	// maxTickGap is how much of the time between two ticks can count as silence. The rest is a pause of the process.
+	maxTickGap = 2 * tickInterval
+)
+
 // Monitor is a Store that infers reachability from the requests that pass through it. It sends no
 // requests of its own and never blocks.
 type Monitor struct {
@@ -25,6 +32,8 @@ type Monitor struct {
 	silentSince time.Time
 	// lastError is the error of the last failed request since the last response.
 	lastError error
+	// tickTime is when Run last ticked, or zero outside Run.
+	tickTime time.Time
 }
 
 // NewMonitor wraps store. The store counts as reachable until a request shows otherwise.
@@ -32,6 +41,33 @@ func NewMonitor(store Store, runtime platform.Runtime) *Monitor {
 	monitor := &Monitor{runtime: runtime}
 	monitor.Store = intercept(store, monitor.observeRequest)
 	return monitor
+}
+
+// Run keeps pauses of the process, in which it cannot receive responses, from counting as silence, until ctx ends.
+func (m *Monitor) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		m.recordTick(m.runtime.Now())
+		_ = platform.Sleep(ctx, m.runtime, tickInterval)
+	}
+	m.recordTick(time.Time{})
+	return nil
+}
+
+func (m *Monitor) recordTick(tickTime time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.silentSince.IsZero() {
+		m.silentSince = m.silentSince.Add(m.getPausedSilence(m.runtime.Now()))
+	}
+	m.tickTime = tickTime
+}
+
+// getPausedSilence returns how much of the silence lies in a pause since the last tick. It requires mu.
+func (m *Monitor) getPausedSilence(now time.Time) time.Duration {
+	if m.tickTime.IsZero() {
+		return 0
+	}
+	return max(min(now.Sub(m.tickTime)-maxTickGap, now.Sub(m.silentSince)), 0)
 }
 
 type monitorKey struct{}
@@ -60,14 +96,15 @@ func ReportProgress(ctx context.Context) {
 // sent, and true again after the next response. Denied access counts as no response.
 func (m *Monitor) IsReachable() bool { return m.GetSilence() < UnreachableAfter }
 
-// GetSilence returns for how long requests have been sent without any response.
+// GetSilence returns for how long requests have been sent without any response, while the process was running.
 func (m *Monitor) GetSilence() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.silentSince.IsZero() {
 		return 0
 	}
-	return m.runtime.Now().Sub(m.silentSince)
+	now := m.runtime.Now()
+	return now.Sub(m.silentSince) - m.getPausedSilence(now)
 }
 
 // LastError returns the error of the last failed request, or nil if the store has responded since.

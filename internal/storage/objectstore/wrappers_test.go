@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -128,6 +129,35 @@ func TestMonitorTracksReachability(t *testing.T) {
 		startRequest()
 		results <- objectstore.ErrPreconditionFailed
 		expectReachable("a response", true)
+	})
+}
+
+// pausedRuntime adds the duration of the process's pauses to the clock. No task runs in that time.
+type pausedRuntime struct {
+	platform.System
+	pausedTime atomic.Int64
+}
+
+func (r *pausedRuntime) Now() time.Time { return time.Now().Add(time.Duration(r.pausedTime.Load())) }
+
+func TestMonitorIgnoresPausesOfTheProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		runtime := &pausedRuntime{}
+		monitor := objectstore.NewMonitor(faultyStore{put: func(ctx context.Context, _ string, _ []byte, _ objectstore.Condition) (objectstore.Version, error) {
+			<-ctx.Done()
+			return objectstore.Version{}, ctx.Err()
+		}}, runtime)
+		go func() { _ = monitor.Run(t.Context()) }()
+		go func() { _, _ = monitor.Put(t.Context(), "key", nil, objectstore.Condition{}) }()
+		time.Sleep(time.Second)
+		synctest.Wait()
+		runtime.pausedTime.Add(int64(5 * time.Second))
+		for step, expected := range []bool{true, true, false} {
+			if monitor.IsReachable() != expected {
+				t.Fatalf("%d s after the pause, IsReachable is %t, expected %t", step, !expected, expected)
+			}
+			time.Sleep(time.Second)
+		}
 	})
 }
 

@@ -14,7 +14,7 @@ def run_test(cluster):
     require_condition(wait_until(lambda: writer.read_file("model.rvt") == cached, 60), "paris reads version 1")
     london.proxy.select_fault = lambda request: ("error", 403, "AccessDenied") if request.method == "GET" and request.key.startswith("packs/") else None
     writer.write_range("model.rvt", make_content("appendix", 3 * MIB), len(cached))
-    require_condition(wait_until(lambda: reader.get_size("model.rvt") > len(cached), 60), "london learns of version 2")
+    require_condition(wait_until(lambda: reader.get_head_size("model.rvt") > len(cached), 60), "london learns of version 2")
     if not IS_CONTROL:
         has_read = wait_until(lambda: reader.read_file("model.rvt", 0, 4 * KIB) == cached[:4 * KIB] and reader.last_opened_size > len(cached), 120)
         require_condition(has_read, "the user reads the start of version 2")

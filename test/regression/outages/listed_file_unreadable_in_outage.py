@@ -1,4 +1,4 @@
-"""edits1-9: a listing before an open makes a cached file unreadable in an outage. Control: 6 s pass."""
+"""edits1-9: a listing and an open just after a new version has arrived make a cached file unreadable in an outage. Control: 6 s pass."""
 import struct
 import time
 
@@ -13,7 +13,8 @@ def test_listed_file_unreadable_in_outage(cluster):
     cluster.wait_for_convergence("p")
     bob.read_file("p/model.rvt")
     alice.write_file("p/model.rvt", make_content("edit", 24 << 20))
-    require(wait_until(lambda: bob.list_directory("p")["model.rvt"].size == 24 << 20), "site02 lists the new version")
+    require(wait_until(lambda: bob.get_head_size("p/model.rvt") == 24 << 20), "site02 learns of the new version")
+    bob.list_directory("p")
     if IS_CONTROL:
         time.sleep(6)
     handle = bob.open("p/model.rvt")

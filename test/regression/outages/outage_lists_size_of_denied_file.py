@@ -23,7 +23,7 @@ def run_test(cluster):
     remote_owner.write_file("brochure.pdf", public)
     paris.drain()
     remote_owner.rename("brochure.pdf", "offer.pdf", replace=True)
-    require_condition(wait_until(lambda: colleague.list_directory() == {"offer.pdf": len(public)}, 60), "london learns of the new file")
+    require_condition(wait_until(lambda: colleague.get_head_size("offer.pdf") == len(public), 60), "london learns of the new file")
     require_condition(not IS_CONTROL or wait_until(lambda: colleague.read_file("offer.pdf") == public, 60), "london fetches the new file")
     cluster.set_partition(london, True)
     require_condition(wait_until(lambda: owner.read_file("offer.pdf") == (public if IS_CONTROL else private), 60), "the owner reads the cached file")

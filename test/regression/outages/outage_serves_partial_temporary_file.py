@@ -25,7 +25,7 @@ def run_test(cluster):
         london.drain()
         author.rename(f"{name}.part", name, replace=True)
         london.drain()
-        require_condition(wait_until(lambda name=name: reader.list_directory().get(name) == len(saved)), f"paris lists version 2 of {name}")
+        require_condition(wait_until(lambda name=name: reader.get_head_size(name) == len(saved)), f"paris learns of version 2 of {name}")
     paris.proxy.select_fault = lambda request: ("reset",)
     for name in FIRST_STEP_BYTES:
         content = reader.try_read_file(name)

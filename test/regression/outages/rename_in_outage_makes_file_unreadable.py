@@ -15,7 +15,7 @@ def run_case(cluster):
     cluster.wait_for_convergence("project")
     require(bob.read_label(PATH) == "version 1", "bob's site caches version 1")
     alice.save_file(PATH, "version 2", NEXT_SIZE)
-    require(wait_until(lambda: bob.list_directory("project")["model.rvt"].size == NEXT_SIZE, 60), "bob's site learns of version 2")
+    require(wait_until(lambda: bob.get_head_size(PATH) == NEXT_SIZE, 60), "bob's site learns of version 2")
     cluster.apply_fault("partition", 1)
     time.sleep(6)
     require(bob.read_label(PATH) == "version 1", "version 1 is served in the outage")

@@ -20,7 +20,7 @@ def run_test(cluster):
         author.delete(name)
     author.rename("draft.dwg", name)
     london.drain()
-    require_condition(wait_until(lambda: reader.list_directory().get(name) == 3 * MIB), "paris lists version 2")
+    require_condition(wait_until(lambda: reader.get_head_size(name) == 3 * MIB), "paris learns of version 2")
     paris.proxy.select_fault = lambda request: ("reset",)
     label = get_label(reader.try_read_file(name))
     check_condition(label != "former file", "the outage does not serve the replaced file", label)

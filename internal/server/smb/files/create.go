@@ -407,11 +407,24 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 // waitForServedSize makes an open that only queries a file describe the version that a read gets next. Copy programs read as
 // many bytes as it gave.
 func (c *creation) waitForServedSize(o *open) (err error) {
-	file, isQuery := getFileHandle(o.handle), !o.isNamedStream && o.access&(security.FileWriteAttributes|security.Delete) == 0
-	if file != nil && isQuery && file.WaitForArrival(c.request.Context, c.request.Exchange.PrepareToBlock) {
-		c.info, err = file.Info()
+	file := o.getQueriedFile()
+	if file == nil {
+		return nil
 	}
-	return err
+	if file.WaitForArrival(c.request.Context, c.request.Exchange.PrepareToBlock) {
+		if c.info, err = file.Info(); err != nil {
+			return err
+		}
+	}
+	return file.RecordQuery(c.request.Context, &c.info, c.request.Exchange.PrepareToBlock)
+}
+
+// getQueriedFile returns the handle of o's live file, or nil if o is of a named stream, or may delete or set attributes.
+func (o *open) getQueriedFile() vfs.FileHandle {
+	if o.isNamedStream || o.access&(security.FileWriteAttributes|security.Delete) != 0 {
+		return nil
+	}
+	return getFileHandle(o.handle)
 }
 
 // buildMetadataChange returns the metadata that creating or overwriting sets after the open, or nil.

@@ -127,6 +127,11 @@ func (s *Server) fillListing(request *Request, o *open, l *listing) error {
 	search, pinned := o.search, request.Tree.session.listPinnedVersions(o)
 	if name, isLiteral := search.pattern.GetLiteral(); isLiteral && !search.isExhausted && !o.isPreviousVersion() && !s.isRemovedDirectory(o) {
 		info, err := s.fileSystem.Stat(o.client, names.Join(o.handle.Path(), name))
+		if err == nil {
+			page := []vfs.Info{info}
+			err = o.recordListing(request, page)
+			info = page[0]
+		}
 		s.hideDeniedFallback(request, o, &info)
 		pinned.applyTo(&info)
 		info.Name = info.ListedName
@@ -149,6 +154,9 @@ func (s *Server) fillListing(request *Request, o *open, l *listing) error {
 		}
 		pageSize := l.estimatePageSize(search.pattern)
 		page, err := o.handle.List(search.lastName, pageSize)
+		if err == nil {
+			err = o.recordListing(request, page)
+		}
 		if err != nil {
 			return err
 		}
@@ -167,6 +175,15 @@ func (s *Server) fillListing(request *Request, o *open, l *listing) error {
 		search.isExhausted = len(page) < pageSize
 	}
 	return nil
+}
+
+// recordListing precedes the delivery of the entries of page that match the search of o.
+func (o *open) recordListing(request *Request, page []vfs.Info) error {
+	directory, isLive := o.handle.(vfs.DirectoryHandle)
+	if !isLive {
+		return nil
+	}
+	return directory.RecordListing(request.Context, page, o.search.pattern.Match, request.Exchange.PrepareToBlock)
 }
 
 // estimatePageSize returns how many entries are likely to fill the response.

@@ -160,6 +160,9 @@ type fileStatus struct {
 // queryStatus describes o. A named stream of a directory is described as a file.
 func (s *Server) queryStatus(request *Request, o *open) (fileStatus, wire.Status) {
 	info, err := o.handle.Info()
+	if file := o.getQueriedFile(); file != nil && err == nil {
+		err = file.RecordQuery(request.Context, &info, request.Exchange.PrepareToBlock)
+	}
 	if err != nil {
 		return fileStatus{}, s.convertError(err)
 	}
