@@ -1,6 +1,6 @@
 VERSION ?= $(shell packaging/version)
-# The releases of format versions 1, 2 and 3. A shallow clone lacks them.
-RELEASES = f44568d 3c69b17 9e351ba
+# The releases of format versions 1, 2 and 4. A shallow clone lacks them.
+RELEASES = f44568d 3c69b17 df04987
 export CGO_ENABLED = 0
 
 .PHONY: build package test test-interop test-mutations test-regression lint generate demo clean

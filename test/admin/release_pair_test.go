@@ -72,6 +72,7 @@ func TestPairOfAReleaseOpensWhole(t *testing.T) {
 			"stored-draft", "hidden and stored", "draft", "hidden and unstored", "stored-cut-off", "complete", "cut-off", "complete", "pinned/file", "cached"}
 
 		// With the store stopped, the answers can come only from the members' disks.
+		f.overrideCopyMarkers(memberA, memberB)
 		f.Apply(cluster.Start, memberA, memberB)
 		for _, member := range []string{memberB, memberA} {
 			f.waitUntilProtected()

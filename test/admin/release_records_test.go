@@ -173,6 +173,7 @@ func (f *fixture) requireRecords(archive fs.FS) {
 	var conflicts []api.Conflict
 	require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &conflicts)))
 	f.restoreDisks(archive, recordsDirectory)
+	f.overrideCopyMarkers("site01")
 	f.Apply(cluster.Start, "site01")
 	f.requirePendingMetadata(0)
 	require.Contains(t, f.requireExit(0, 0, "pin"), "metadata/tagged")

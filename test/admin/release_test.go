@@ -7,12 +7,16 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
+	"sitefs/internal/platform"
 	"sitefs/internal/server/admin/api"
+	"sitefs/internal/storage/continuity"
 	"sitefs/testbed/cluster"
 )
 
@@ -55,6 +59,20 @@ func (f *fixture) restoreDisks(archive fs.FS, directory string) {
 	}
 }
 
+// overrideCopyMarkers does what an administrator does to serve a restored disk without the store, for as long as the test runs.
+// From format version 4 on, a gateway notices that a disk from an archive is a copy.
+func (f *fixture) overrideCopyMarkers(nodes ...string) {
+	var remover sync.WaitGroup
+	f.t.Cleanup(remover.Wait)
+	remover.Go(func() {
+		for platform.Sleep(f.t.Context(), platform.System{}, 100*time.Millisecond) == nil {
+			for _, node := range nodes {
+				_ = os.Remove(filepath.Join(f.getDataDirectory(node), continuity.CopyMarkerName)) // It exists only after the start.
+			}
+		}
+	})
+}
+
 func TestDisksOfAReleaseOpenWhole(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, archive fs.FS) {
 		f := newFixture(t, 3)
@@ -68,6 +86,7 @@ func TestDisksOfAReleaseOpenWhole(t *testing.T) {
 		}
 
 		// With the store stopped, the answers can come only from the journal, the cache and the index.
+		f.overrideCopyMarkers("site01")
 		f.Apply(cluster.Start, "site01")
 		alice := f.connect(0, "alice")
 		requireLocalFiles(alice)

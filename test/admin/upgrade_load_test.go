@@ -54,6 +54,6 @@ func TestPromisesHoldDuringARollingUpgrade(t *testing.T) {
 	result.WriteText(t.Output())
 	require.NoError(t, result.Err())
 	require.NotEmpty(t, query[[]api.Conflict](f, 0, "conflicts"), "no saves collided")
-	f.waitUntil("format version 4", func() bool { return query[api.Status](f, 0, "status").FormatVersion == 4 })
+	f.waitUntil("format version 5", func() bool { return query[api.Status](f, 0, "status").FormatVersion == 5 })
 	f.requireExit(0, 0, "verify", "--read-content")
 }

@@ -14,8 +14,9 @@ const (
 	FormatVersion2 = 2
 	FormatVersion3 = 3
 	FormatVersion4 = 4
+	FormatVersion5 = 5
 	// FormatVersion is the highest version that this release implements.
-	FormatVersion = FormatVersion4
+	FormatVersion = FormatVersion5
 )
 
 // FirstFormat2Field is the lowest field number, in any message, that version 1 does not know.

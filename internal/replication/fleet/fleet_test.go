@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
@@ -21,18 +22,18 @@ func TestListOutdated(t *testing.T) {
 		status        *record.SiteStatus
 		expectedCount int
 	}{
-		"upgraded":                {newDisk("oslo", 4, recent), &record.SiteStatus{Site: "oslo"}, 0},
-		"upgraded, then offline":  {newDisk("oslo", 4, silent), &record.SiteStatus{Site: "oslo"}, 0},
-		"previous format":         {newDisk("oslo", 3, recent), &record.SiteStatus{Site: "oslo"}, 1},
+		"upgraded":                {newDisk("oslo", namespace.FormatVersion, recent), &record.SiteStatus{Site: "oslo"}, 0},
+		"upgraded, then offline":  {newDisk("oslo", namespace.FormatVersion, silent), &record.SiteStatus{Site: "oslo"}, 0},
+		"previous format":         {newDisk("oslo", namespace.FormatVersion-1, recent), &record.SiteStatus{Site: "oslo"}, 1},
 		"old":                     {newDisk("oslo", 0, recent), &record.SiteStatus{Site: "oslo"}, 1},
 		"old and offline":         {newDisk("oslo", 0, silent), &record.SiteStatus{Site: "oslo"}, 1},
 		"old and without status":  {newDisk("oslo", 0, recent), &record.SiteStatus{Site: "rome"}, 1},
 		"old and retired":         {newDisk("oslo", 0, recent), &record.SiteStatus{Site: "oslo", IsRetired: true}, 0},
-		"status without a disk":   {newDisk("rome", 4, recent), &record.SiteStatus{Site: "oslo"}, 1},
+		"status without a disk":   {newDisk("rome", namespace.FormatVersion, recent), &record.SiteStatus{Site: "oslo"}, 1},
 		"second gateway of site":  {newDisk("rome", 0, recent), &record.SiteStatus{Site: "rome"}, 1},
 		"replaced disk of a site": {newDisk("rome", 0, silent), &record.SiteStatus{Site: "rome"}, 0},
 	} {
-		fleet := Fleet{[]Disk{newDisk("rome", 4, recent), test.disk}, []*record.SiteStatus{test.status}, cutoff}
+		fleet := Fleet{[]Disk{newDisk("rome", namespace.FormatVersion, recent), test.disk}, []*record.SiteStatus{test.status}, cutoff}
 		require.Len(t, fleet.ListOutdated(), test.expectedCount, name)
 	}
 }

@@ -14,7 +14,7 @@ const (
 	maxFormatCheckInterval = time.Minute
 	// minServedFormatVersion is that of the previous release, whose gateways may run beside this one. An
 	// older volume is raised at once, which stops the gateways that still use it.
-	minServedFormatVersion = namespace.FormatVersion3
+	minServedFormatVersion = namespace.FormatVersion4
 )
 
 // waitForServedFormat keeps this gateway from storing anything beside those of an older release.
