@@ -36,7 +36,9 @@ The passwords come from SITEFS_SOURCE_PASSWORD and SITEFS_DESTINATION_PASSWORD, 
 	flags.String("source-user", "", "`account` that can read every file of the source, as NAME or DOMAIN\\NAME")
 	flags.String("destination-user", "", "local `account` in the gateway's smb.administrators")
 	flags.IntVar(&options.ConnectionCount, "connections", 32, "`number` of connections to each server")
-	flags.BoolVar(&options.ReadsContent, "read-content", false, "compare every byte, also of files whose size and write time have not changed")
+	flags.BoolVar(&options.ReadsContent, "read-content", false, "also read the copies whose size and write time have not changed")
+	flags.BoolVar(&options.IsQuick, "quick", false, "do not read the source's files whose metadata has not changed; the exit code is then 3")
+	command.MarkFlagsMutuallyExclusive("quick", "read-content")
 	flags.BoolVar(&options.ConfirmsDeletions, "confirm-deletions", false, "also delete the copies that are reported as not-deleted")
 	flags.StringVar(&options.SourceType, "source-type", "", "how the source checks access: `unix` or windows; needed unless it is Samba")
 	flags.StringVar(&c.workDirectory, "work-directory", "", "`directory` for the record of what was copied (default: ~/.local/state/sitefs)")
@@ -122,6 +124,9 @@ func runMigration(c *bucketCommand, run *migration.Migration) error {
 	})
 	if progress.ProblemCount > 0 {
 		return fmt.Errorf("%w: %d; the migration is incomplete", errProblems, progress.ProblemCount)
+	}
+	if progress.UnreadCount > 0 {
+		return fmt.Errorf("%w: %d files were not compared; omit --quick for the cut-over", errProblems, progress.UnreadCount)
 	}
 	return nil
 }

@@ -25,6 +25,8 @@ type fileServer struct {
 	isStopped bool
 	// isClosed says that SetServing has closed server.
 	isClosed atomic.Bool
+	// onClose, if set, runs before SetServing closes server.
+	onClose func()
 }
 
 // newFileServer checks the configuration, and does not listen yet.
@@ -53,6 +55,9 @@ func (f *fileServer) SetServing(ctx context.Context, isEnabled bool) error {
 	case isEnabled == f.IsServing():
 		return nil
 	case !isEnabled:
+		if f.onClose != nil {
+			f.onClose()
+		}
 		f.isServing.Store(false)
 		f.isClosed.Store(true)
 		return f.GetServer().Close()

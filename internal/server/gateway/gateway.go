@@ -153,6 +153,7 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 	if g.fileServer, err = newFileServer(g.getServerConfig(), g.configuration.SMB.Listen); err != nil {
 		return err
 	}
+	g.fileServer.onClose = g.recordClosedShare
 	if g.admin, err = admin.Listen(g.getAdminConfig(g.release)); err != nil {
 		return err
 	}
@@ -176,6 +177,9 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 // waitReady also reads the blocks that were made while the gateway was stopped.
 func (g *gateway) waitReady(ctx context.Context) error {
 	if err := g.waitUntilReinstated(ctx); err != nil {
+		return err
+	}
+	if err := g.waitWhileDeniedAfterClose(ctx); err != nil {
 		return err
 	}
 	err := g.site.WaitReady(ctx)

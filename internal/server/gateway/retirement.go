@@ -21,6 +21,10 @@ import (
 const (
 	// retiredFileName is in the state directory from a check that has found the site retired until one that has not.
 	retiredFileName = "retired"
+	// closedFileName is in the state directory from a closing of the share until a start at which the store has answered.
+	closedFileName = "closed"
+	// deniedCheckTimeout bounds the delay of such a start in an outage.
+	deniedCheckTimeout = 3 * time.Second
 	// retirementPollInterval is how often a running gateway looks for a reason to check. That costs no request.
 	retirementPollInterval = 100 * time.Millisecond
 	lastStatusTimeout      = 10 * time.Second
@@ -60,6 +64,38 @@ func (g *gateway) waitUntilReinstated(ctx context.Context) error {
 	}
 	g.logger.Warn("the site was retired: the share stays closed until the store confirms that it is reinstated")
 	return g.recheckRetirement(ctx)
+}
+
+func (g *gateway) getClosedFilePath() string {
+	return filepath.Join(g.configuration.StateDirectory, closedFileName)
+}
+
+// recordClosedShare notes the first step of closing an office. A full disk must not keep the share open.
+func (g *gateway) recordClosedShare() {
+	if err := renameio.WriteFile(g.getClosedFilePath(), nil, 0o600); err != nil {
+		g.logger.Error("cannot record that the share is closed", "error", err)
+	}
+}
+
+// waitWhileDeniedAfterClose keeps a share that was closed from reopening while the store refuses the credentials. They are
+// revoked when an office is closed, so its gateway could neither learn of its retirement nor store a save.
+func (g *gateway) waitWhileDeniedAfterClose(ctx context.Context) error {
+	if _, err := os.Stat(g.getClosedFilePath()); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	checkContext, cancel := context.WithTimeout(ctx, deniedCheckTimeout)
+	defer cancel()
+	err := g.checkNotRetired(checkContext, g.store)
+	if errors.Is(err, objectstore.ErrAccessDenied) {
+		g.logger.Warn("the share was closed, and stays so until the store accepts the credentials")
+		err = g.recheckRetirement(ctx)
+	} else if err != nil && !errors.Is(err, ErrRetired) {
+		return nil // It is an outage.
+	}
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(g.getClosedFilePath())
 }
 
 // checkRetirementAtTakeover keeps a member that applied its site's retirement as a standby from serving or uploading.

@@ -26,7 +26,8 @@ func (w *worker) syncFile(subject *item) error {
 	recorded := subject.copied
 	// Only a file of which nothing else has changed is taken to have the same data. So no descriptor is ever set without a comparison.
 	isCertain := recorded.sourceEvidence == sourceEvidence{Identity: subject.identity} && !recorded.WasRecentlyWritten
-	if isCertain && source.state == recorded.Source.withoutData() && !w.config.ReadsContent {
+	if isCertain && source.state == recorded.Source.withoutData() && w.config.IsQuick {
+		w.addProgress(&w.progress.UnreadCount, 1)
 		source.state.Content.Data = recorded.Source.Content.Data
 	} else if err := source.readData(nil); err != nil {
 		return fmt.Errorf("read the source: %w", err)

@@ -55,8 +55,10 @@ type Config struct {
 	State kv.Store
 	// ConnectionCount is the number of connections to each server, and of files in progress.
 	ConnectionCount int
-	// ReadsContent compares every byte, also of files whose size and write time are as recorded.
+	// ReadsContent also reads the copies whose size and write time are as recorded.
 	ReadsContent bool
+	// IsQuick does not read the source's files whose metadata is as recorded. An edit can leave that unchanged.
+	IsQuick bool
 	// ConfirmsDeletions deletes the copy of every name that the source does not find, also if it may only be hidden or offline.
 	ConfirmsDeletions bool
 	// SourceType may be empty for Samba. Any other server is then taken for SourceUnix, which is a problem.
@@ -73,6 +75,8 @@ type Progress struct {
 	// UpdatedCount counts the files of which only the ACL, times or attributes were set.
 	UpdatedCount   int64 `json:"updated_count"`
 	UnchangedCount int64 `json:"unchanged_count"`
+	// UnreadCount counts the files that Config.IsQuick has left unread.
+	UnreadCount    int64 `json:"unread_count"`
 	DeletedCount   int64 `json:"deleted_count"`
 	ProblemCount   int64 `json:"problem_count"`
 	ProcessedBytes int64 `json:"processed_bytes"`

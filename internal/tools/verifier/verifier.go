@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sitefs/internal/replication/feed"
 	"sitefs/internal/storage/index"
@@ -45,6 +46,8 @@ type Config struct {
 	ReadsContent bool
 	// ChecksCopyability selects reporting the imported files that a copy of the bucket would lack.
 	ChecksCopyability bool
+	// BackupInstant is set if that copy is a backup, which has ended.
+	BackupInstant time.Time
 	// OnFinding is called by one task at a time.
 	OnFinding func(stored.Finding)
 }
@@ -115,7 +118,7 @@ func (v *Verifier) Run(ctx context.Context) error {
 		check func(context.Context) error
 	}{
 		{"feed", v.checkFeed}, {"drafts", v.listDrafts}, {"packs", v.listPacks}, {"drafts", v.checkDrafts},
-		{"files", v.checkFiles}, {"entries", v.checkHeads}, {"confirm", v.confirmSuspects},
+		{"files", v.checkFiles}, {"entries", v.checkHeads}, {"confirm", v.confirmSuspects}, {"copy", v.checkCopyLosses},
 	} {
 		v.updateProgress(func(progress *Progress) { progress.Phase = step.phase })
 		if err := step.check(ctx); err != nil {

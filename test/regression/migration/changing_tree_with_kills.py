@@ -142,7 +142,7 @@ def run_seed(cluster, proxy, seed):
                 disclosed.update(read_permitted(source_reader, files))
                 fault_index, is_kill = generator.randrange(1, 60), generator.random() < 0.7
                 proxy.remaining_count = -1 if is_last or IS_CONTROL else fault_index
-                process = source.start_migration("--confirm-deletions", "--connections", "1", destination=prefix)
+                process = source.start_migration("--confirm-deletions", "--connections", "1", *["--quick"] * (run_index % 2 == 0), destination=prefix)
                 proxy.apply_fault = process.kill if is_kill else lambda: None
                 result = wait_for_migration(process)
                 copied = {path.removeprefix(prefix): content for path, content in read_as_administrator(administrator, prefix).items()}

@@ -42,12 +42,13 @@ def run(cluster):
             expected |= edits | {f"{name} (migrated)": changes[name] for name in conflicts}
             cluster.wait_for_convergence()
 
-        result = source.migrate()
-        check_equal(result.exit_status, 0 if IS_CONTROL else 3, "exit status of the second run")
+        result = source.migrate("--quick")
+        check_equal(result.exit_status, 3, "exit status of a quick second run")
         check_equal(result.findings.get("conflict", []), [f"/{name}" for name in conflicts], "reported conflicts")
         check_equal(result.findings.get("missing-at-destination"), None if IS_CONTROL else ["/destination-delete"], "reported as missing")
         check_equal(get_labels(read_files(cluster.connect(0))), get_labels(expected), "files after the second run")
-        check_equal(source.migrate("--read-content").counts["copied_count"], 1, "files that only a comparison of all bytes copies")
+        check_equal(source.migrate().counts["copied_count"], 1, "files that only a comparison of all bytes copies")
+        check_equal(source.migrate("--read-content").exit_status, 0 if IS_CONTROL else 3, "exit status of a run that reads both ends")
         expected |= make_files(["same-time"], "2")
         tree = cluster.wait_for_convergence()
         check({name: content for name, content in tree.items() if content} == expected and "removed/" not in tree, "both sites have the expected tree")

@@ -1,0 +1,87 @@
+package verifier
+
+import (
+	"context"
+	"errors"
+	"path"
+	"time"
+
+	"sitefs/internal/filesystem/history"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/platform"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/record"
+	"sitefs/internal/tools/importer"
+	"sitefs/internal/tools/stored"
+)
+
+// KindNotice is the kind of a listed notice whose version a copy of the bucket would lack.
+const KindNotice = "notice"
+
+// checkCopyLosses reports what a copy lacks although every current file can be copied.
+func (v *Verifier) checkCopyLosses(ctx context.Context) error {
+	if !v.config.ChecksCopyability {
+		return nil
+	}
+	if err := v.reportNotices(); err != nil || v.config.BackupInstant.IsZero() {
+		return err
+	}
+	return objectstore.VisitKeys(ctx, platform.System{}, v.volume.Store, record.EntryPrefix, concurrency, v.reportLaterImports)
+}
+
+// reportNotices names the edits that survive only in history. The original bucket keeps them after a backup, so they then count as no finding.
+func (v *Verifier) reportNotices() error {
+	const detail = "a possibly overwritten version is only in this bucket's history, which a copy lacks: recover it or dismiss its notice, with `sitefs conflicts`"
+	notices, _, err := v.volume.Index.SelectReports(func(report *record.Report) bool {
+		return report.Kind == record.Report_KIND_POSSIBLY_OVERWRITTEN || report.IsNotice() && !report.IsAuxiliary()
+	})
+	if err != nil {
+		return err
+	}
+	for _, notice := range notices {
+		subject, err := v.getChildPath(notice.DirectoryId, notice.Name)
+		if err != nil {
+			return err
+		}
+		if v.config.BackupInstant.IsZero() {
+			v.report(KindNotice, subject, detail)
+		} else {
+			v.config.OnFinding(stored.Finding{Kind: KindNotice, Subject: subject, Detail: detail})
+		}
+	}
+	return nil
+}
+
+// getChildPath omits the directories that the index lacks.
+func (v *Verifier) getChildPath(directoryID uint64, name string) (string, error) {
+	for isVisited := map[uint64]bool{namespace.RootID: true}; !isVisited[directoryID]; {
+		directory, err := v.volume.Index.GetDirectory(directoryID)
+		if directory == nil {
+			return name, err
+		}
+		isVisited[directoryID] = true
+		directoryID, name = directory.ParentId, path.Join(directory.Name, name)
+	}
+	return name, nil
+}
+
+// reportLaterImports reports an entry that `sitefs import` has changed since Config.BackupInstant. The backup has the file of that
+// instant and the plain object of a later time, which checkCopyability no longer finds.
+func (v *Verifier) reportLaterImports(ctx context.Context, versions []objectstore.ObjectInfo) error {
+	for _, version := range versions {
+		if version.IsDeleteMarker || version.LastModified.Before(v.config.BackupInstant.Truncate(time.Second)) {
+			continue
+		}
+		object, err := history.ReadEntry(ctx, v.volume.Store, version.Key, version.VersionID)
+		if errors.Is(err, objectstore.ErrNotFound) || stored.IsDamage(err) { // checkHeads reports damage.
+			continue
+		} else if err != nil {
+			return err
+		}
+		if header := object.Header; header.Head.Site == importer.Site && header.Head.User == "" {
+			v.report(KindImport, header.Path, "the key was imported during the backup, which may lack the content of its file: repeat the backup")
+			break
+		}
+	}
+	return nil
+}
