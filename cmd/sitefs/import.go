@@ -40,6 +40,9 @@ what other tools have written since. Gateways may keep running.`,
 			progress, err := gateway.ImportBucket(command.Context(), configuration, options, configuration.NewLogger(command.ErrOrStderr()))
 			if progress != nil {
 				output.printSummary(*progress)
+				if err == nil && progress.ProblemCount > 0 {
+					err = fmt.Errorf("%w: %d", errProblems, progress.ProblemCount)
+				}
 			}
 			return errors.Join(err, output.err)
 		},

@@ -49,6 +49,9 @@ func newVerifyCommand() *cobra.Command {
 		if !repairs {
 			return fmt.Errorf("%w: %d", errProblems, progress.FindingCount)
 		}
+		if deferredCount := run.Repairs().DeferredCount; deferredCount > 0 {
+			c.PrintErrf("Damaged files whose repair only a later run requests: %d.\n", deferredCount)
+		}
 		return cmp.Or(startRepairs(c.Context()), fmt.Errorf("%w: %d; the gateways are asked to repair them, so verify again later", errProblems, progress.FindingCount))
 	})
 }

@@ -48,6 +48,11 @@ func (b *Bucket) Get(ctx context.Context, key string, options objectstore.GetOpt
 	copiedID, isKnown := b.copiedIDs.Get(adopted)
 	if !isKnown {
 		object, err := b.Store.Get(ctx, key, options)
+		if err == nil && options.VersionID == nullVersionID {
+			if err := b.checkNullVersion(ctx, options.ETagHash, object); err != nil {
+				return objectstore.Object{}, err
+			}
+		}
 		if options.VersionID == "" || !errors.Is(err, objectstore.ErrNotFound) {
 			return object, err
 		}

@@ -75,6 +75,7 @@ func (r *Repairer) replaceEntryObject(ctx context.Context, entry *record.Entry, 
 }
 
 // saveCachedBytes replaces an adopted file by a save of the same bytes, since sitefs never writes to a plain key.
+// The save keeps the data ID, so it gives way to every racing edit, rename and delete.
 func (r *Repairer) saveCachedBytes(ctx context.Context, entry *record.Entry, adopted *record.Content) error {
 	content, err := r.copyToJournal(ctx, adopted)
 	if err != nil {
@@ -84,7 +85,10 @@ func (r *Repairer) saveCachedBytes(ctx context.Context, entry *record.Entry, ado
 	err = r.config.Replica.Reconcile(func(reconciliation *replica.Reconciliation) error {
 		node, err := reconciliation.Lookup(namespace.GetEntryKey(entry))
 		if shown := node.Version; err == nil && hasContent(shown, adopted) {
-			_, err = reconciliation.SaveFile(entry.DirectoryId, &record.Version{Name: shown.Name, User: shown.User, Metadata: shown.Metadata, Content: content})
+			_, err = reconciliation.SaveFile(entry.DirectoryId, &record.Version{
+				Name: shown.Name, User: shown.User, Author: namespace.GetAuthor(shown), DataId: namespace.GetDataID(shown), LineId: shown.LineId,
+				Metadata: shown.Metadata, Content: content, Streams: shown.Streams,
+			})
 		}
 		return err
 	})

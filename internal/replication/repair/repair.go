@@ -28,7 +28,8 @@ import (
 )
 
 const (
-	// MaxReportCount bounds the reports that the loss of a whole bucket causes.
+	// MaxReportCount bounds the new reports of one pass or one verification. The open ones have no bound, since
+	// content that no site can repair would fill it.
 	MaxReportCount = 1000
 	// passInterval separates the passes over the open reports.
 	passInterval = time.Second
@@ -144,7 +145,7 @@ func (r *Repairer) runPass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = r.reportFailures(ctx, reports)
+	err = r.reportFailures(ctx)
 	attempts := map[uint64]attempt{}
 	for _, report := range reports {
 		r.requestPass()
@@ -157,17 +158,18 @@ func (r *Repairer) runPass(ctx context.Context) error {
 	return err
 }
 
-// reportFailures publishes the queued failures that are not among reports. After an error, the next
+// reportFailures publishes the queued failures that have no open report. After an error, the next
 // failed read queues them again.
-func (r *Repairer) reportFailures(ctx context.Context, reports []*record.Report) error {
+func (r *Repairer) reportFailures(ctx context.Context) error {
 	r.mu.Lock()
 	failures := r.failures
 	r.failures = nil
 	r.mu.Unlock()
 	var records []*record.Record
 	for _, failure := range failures {
-		id := index.GetDamageReportID(failure.content)
-		if slices.ContainsFunc(reports, func(report *record.Report) bool { return report.Id == id }) {
+		if open, err := r.config.Index.GetReport(index.GetDamageReportID(failure.content)); err != nil {
+			return err
+		} else if open != nil {
 			continue
 		}
 		entry, err := r.findEntry(failure.content.Location)
@@ -178,10 +180,8 @@ func (r *Repairer) reportFailures(ctx context.Context, reports []*record.Report)
 			continue
 		}
 		r.config.Logger.Error("stored content is damaged", "path", r.getPath(entry.DirectoryId, entry.Version.Name), "error", failure.cause)
-		if len(reports)+len(records) < MaxReportCount {
-			version := &record.Version{Name: entry.Version.Name, Content: failure.content}
-			records = append(records, NewReport(r.config.Site, r.config.Runtime.Now(), entry.DirectoryId, version, failure.cause.Error()))
-		}
+		version := &record.Version{Name: entry.Version.Name, Content: failure.content}
+		records = append(records, NewReport(r.config.Site, r.config.Runtime.Now(), entry.DirectoryId, version, failure.cause.Error()))
 	}
 	return r.config.Feed.Publish(ctx, records...)
 }

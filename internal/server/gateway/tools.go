@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"strings"
 
 	"sitefs/internal/platform"
@@ -16,6 +17,7 @@ import (
 	"sitefs/internal/storage/objectstore/s3store"
 	"sitefs/internal/tools/collector"
 	"sitefs/internal/tools/exporter"
+	"sitefs/internal/tools/stored"
 	"sitefs/internal/tools/verifier"
 )
 
@@ -82,7 +84,12 @@ func (w *Workspace) NewExporter(ctx context.Context, exporterConfig exporter.Con
 func (w *Workspace) openBucketDestination(ctx context.Context, location string) (exporter.Destination, error) {
 	s3Config, volumePrefix := w.configuration.GetS3Config(), w.configuration.Store.Prefix
 	bucketName, prefix, _ := strings.Cut(strings.TrimRight(location, "/")+"/", "/")
-	if bucketName == s3Config.Bucket && (strings.HasPrefix(prefix, volumePrefix) || strings.HasPrefix(volumePrefix, prefix)) {
+	// A store may normalize such a path, after which it could be any prefix of any bucket.
+	if directory := "/" + strings.TrimRight(location, "/"); path.Clean(directory) != directory {
+		return nil, fmt.Errorf(`%w: destination %q has an empty, "." or ".." component`, config.ErrInvalid, BucketScheme+location)
+	}
+	isOwnBucket := bucketName == s3Config.Bucket
+	if isOwnBucket && (strings.HasPrefix(prefix, volumePrefix) || strings.HasPrefix(volumePrefix, prefix)) {
 		return nil, fmt.Errorf("%w: prefix %q overlaps the volume's prefix %q", config.ErrInvalid, prefix, volumePrefix)
 	}
 	s3Config.Bucket = bucketName
@@ -95,6 +102,11 @@ func (w *Workspace) openBucketDestination(ctx context.Context, location string) 
 	defer cancel()
 	return exporter.Bucket{Store: bucket, Prefix: prefix}, objectstore.Retry(ctx, platform.System{}, func(ctx context.Context) error {
 		_, err := bucket.List(ctx, objectstore.ListOptions{Prefix: prefix, MaxKeys: 1})
+		if err == nil && isOwnBucket { // An import would show the exported files to every user.
+			if _, err = w.store.Put(ctx, stored.FormatExportKey(prefix), nil, objectstore.Condition{IfAbsent: true}); errors.Is(err, objectstore.ErrPreconditionFailed) {
+				return nil
+			}
+		}
 		return err
 	})
 }

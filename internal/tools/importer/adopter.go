@@ -107,12 +107,22 @@ func (a *adopter) flushRecords(ctx context.Context) {
 		a.startTask(a.publishes, func() error {
 			records, err := a.storeAtCollectedNames(ctx, records)
 			if err == nil {
-				err = a.readWriteTimes(ctx, records)
+				records, err = a.readWriteTimes(ctx, records)
+			}
+			if err != nil || len(records) == 0 {
+				return err
+			}
+			if err := a.syncIndex(ctx); err != nil {
+				return err
+			}
+			sources, err := a.inheritCurrentDescriptors(records...)
+			if err == nil {
+				err = a.publishAdoptions(ctx, records...)
 			}
 			if err != nil {
 				return err
 			}
-			return a.publishAdoptions(ctx, records...)
+			return a.reportChangedSources(sources)
 		})
 	}
 }
@@ -217,16 +227,27 @@ func (a *adopter) adoptObject(ctx context.Context, parent targetDirectory, name 
 	if err != nil {
 		return err
 	}
-	// A resumed listing may be older than another run's import.
-	if imported != nil && (imported.VersionId == object.VersionID || isCopied ||
-		imported.LastModified > max(a.listingStart.UnixNano(), object.LastModified.UnixNano())) {
+	// The listing may be older than another run's import.
+	isUnchanged := imported != nil && (imported.VersionId == object.VersionID || isCopied ||
+		imported.LastModified > max(a.listingStart.UnixNano(), object.LastModified.UnixNano()))
+	if !isUnchanged && (imported != nil || entry.GetGeneration() > 0) {
+		if imported, err = a.recordInterruptedUpdate(ctx, parent, name, object, imported); err != nil {
+			return err
+		}
+		isUnchanged = imported.GetVersionId() == object.VersionID
+	}
+	if imported.GetVersionId() == object.VersionID && a.origin.IsOverwritten(imported.EtagHash, object.Version, object.LastModified) {
+		a.reportProblem(FindingOverwritten, object.Key, "the imported version was overwritten while versioning was suspended: write the key again, and import again")
+		return nil
+	}
+	if isUnchanged {
 		a.unchangedCount.Add(1)
 		return nil
 	}
 	if err := parent.makeIfDeferred(); err != nil {
 		return err
 	}
-	update := objectUpdate{adopter: a, directoryID: parent.id, version: newVersion(parent, name, object.ObjectInfo)}
+	update := objectUpdate{adopter: a, parentID: parent.id, directoryID: parent.id, version: newVersion(parent, name, object.ObjectInfo)}
 	if imported != nil {
 		a.changedCount.Add(1)
 		if update.directoryID, err = a.selectDirectoryID(imported.DirectoryId, parent); err != nil {

@@ -75,7 +75,7 @@ func (a *adopter) storeAtCollectedNames(ctx context.Context, records []*record.R
 			return err
 		}
 		records[index] = nil
-		return objectUpdate{adopter: a, directoryID: adoption.DirectoryId, version: adoption.Version}.store(ctx)
+		return objectUpdate{adopter: a, parentID: adoption.DirectoryId, directoryID: adoption.DirectoryId, version: adoption.Version}.store(ctx)
 	})
 	return slices.DeleteFunc(records, func(change *record.Record) bool { return change == nil }), err
 }

@@ -17,6 +17,9 @@ const (
 	FindingKeyIsPrefix   FindingKind = "key-is-prefix"
 	FindingArchived      FindingKind = "archived"
 	FindingUnreadable    FindingKind = "unreadable"
+	FindingExport        FindingKind = "export"
+	FindingChangedACL    FindingKind = "changed-acl"
+	FindingOverwritten   FindingKind = "overwritten"
 	FindingArchivingRule FindingKind = "archiving-lifecycle-rule"
 	FindingDangerousRule FindingKind = "dangerous-lifecycle-rule"
 )
@@ -36,6 +39,12 @@ func (m *Importer) reportFinding(kind FindingKind, key, format string, arguments
 		defer m.findingMu.Unlock()
 		m.config.OnFinding(Finding{kind, key, fmt.Sprintf(format, arguments...)})
 	}
+}
+
+// reportProblem reports a finding that leaves the import incomplete or wrong.
+func (m *Importer) reportProblem(kind FindingKind, key, format string, arguments ...any) {
+	m.problemCount.Add(1)
+	m.reportFinding(kind, key, format, arguments...)
 }
 
 // CheckLifecycleRules reports the rules that endanger a volume under prefix or its adopted objects,

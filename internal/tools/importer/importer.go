@@ -27,7 +27,7 @@ type Config struct {
 	// Bucket is the whole bucket, and Prefix the part of it that sitefs writes.
 	Bucket objectstore.Store
 	Prefix string
-	// Inventory and IndexKV are working space. A run resumes from what they hold.
+	// Inventory and IndexKV are working space. A run clears Inventory, and resumes from what IndexKV holds.
 	Inventory, IndexKV kv.Store
 	// Feed needs only its VolumeID, Sequencers and Tuning.
 	Feed   feed.ClientConfig
@@ -53,8 +53,7 @@ const (
 
 // Progress counts the work of one run.
 type Progress struct {
-	Phase Phase `json:"phase"`
-	// ListedCount includes the objects that an interrupted run listed.
+	Phase            Phase `json:"phase"`
 	ListedCount      int64 `json:"listed_objects"`
 	ListRequestCount int64 `json:"list_requests"`
 	ProcessedCount   int64 `json:"processed_objects"`
@@ -66,6 +65,8 @@ type Progress struct {
 	ConflictCount     int64 `json:"conflicts"`
 	NewDirectoryCount int64 `json:"new_directories"`
 	FindingCount      int64 `json:"findings"`
+	// ProblemCount counts the findings that leave the import incomplete or wrong.
+	ProblemCount int64 `json:"problems"`
 }
 
 // Importer is one run.
@@ -74,10 +75,12 @@ type Importer struct {
 	findingMu sync.Mutex
 	config    Config
 	phase     atomic.Value
+	// exportPrefixes is set by listBucket.
+	exportPrefixes []string
 
 	listedCount, listRequestCount, processedCount, processedBytes atomic.Int64
 	newCount, changedCount, unchangedCount, conflictCount         atomic.Int64
-	newDirectoryCount, findingCount                               atomic.Int64
+	newDirectoryCount, findingCount, problemCount                 atomic.Int64
 }
 
 // New returns an Importer on which to call DryRun or Run once.
@@ -95,7 +98,7 @@ func (m *Importer) Progress() Progress {
 		Phase: m.phase.Load().(Phase), ListedCount: m.listedCount.Load(), ListRequestCount: m.listRequestCount.Load(),
 		ProcessedCount: m.processedCount.Load(), ProcessedBytes: m.processedBytes.Load(), NewCount: m.newCount.Load(),
 		ChangedCount: m.changedCount.Load(), UnchangedCount: m.unchangedCount.Load(), ConflictCount: m.conflictCount.Load(),
-		NewDirectoryCount: m.newDirectoryCount.Load(), FindingCount: m.findingCount.Load(),
+		NewDirectoryCount: m.newDirectoryCount.Load(), FindingCount: m.findingCount.Load(), ProblemCount: m.problemCount.Load(),
 	}
 }
 
@@ -108,33 +111,8 @@ func (m *Importer) DryRun(ctx context.Context) error {
 	return m.walkInventory(ctx, nil)
 }
 
-// Run imports the bucket. The caller discards Inventory after success, so that the next run lists again.
-func (m *Importer) Run(ctx context.Context) error {
-	header, err := m.config.Inventory.Get([]byte(headerKey))
-	if header != nil {
-		err = m.finishInterruptedRun(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	return m.importInventory(ctx)
-}
-
-// finishInterruptedRun imports and then discards an inventory that lacks the keys written since its listing began.
-func (m *Importer) finishInterruptedRun(ctx context.Context) error {
-	if err := m.importInventory(ctx); err != nil {
-		return err
-	}
-	for _, count := range []*atomic.Int64{&m.listedCount, &m.processedCount, &m.processedBytes, &m.unchangedCount} {
-		count.Store(0)
-	}
-	m.phase.Store(PhaseList)
-	var batch kv.Batch
-	batch.DeleteRange([]byte{0}, []byte{0xff})
-	return m.config.Inventory.Write(&batch)
-}
-
-func (m *Importer) importInventory(ctx context.Context) (err error) {
+// Run imports the bucket.
+func (m *Importer) Run(ctx context.Context) (err error) {
 	listingStart, err := m.listBucket(ctx)
 	if err != nil {
 		return err

@@ -223,7 +223,7 @@ func (b interruptedBucket) ListVersions(ctx context.Context, options objectstore
 	return b.Store.ListVersions(ctx, options)
 }
 
-func TestParallelListingResumes(t *testing.T) {
+func TestParallelListingAfterAnInterruption(t *testing.T) {
 	runWithVolume(t, func(t *testing.T, v volume) {
 		expected := map[string]string{}
 		for number := range 600 {
@@ -237,24 +237,14 @@ func TestParallelListingResumes(t *testing.T) {
 		}
 		config, remainingCount := v.newConfig(), new(atomic.Int64)
 		config.Bucket = interruptedBucket{v.bucket, remainingCount}
-		for attemptCount := 0; ; attemptCount++ {
-			require.Less(t, attemptCount, 100, "no progress is kept")
-			remainingCount.Store(20)
-			if _, err := New(config).listBucket(t.Context()); err == nil {
-				require.Positive(t, attemptCount)
-				break
-			}
-		}
-		resumed := New(config)
-		require.NoError(t, resumed.DryRun(t.Context()))
-		require.EqualValues(t, 600, resumed.Progress().ListedCount)
-		require.EqualValues(t, 600, resumed.Progress().ProcessedCount)
-		_, err := feed.OpenVolume(t.Context(), platform.System{}, v.store)
-		require.NoError(t, err)
-		require.NoError(t, New(config).importInventory(t.Context()))
-		time.Sleep(5 * time.Second)   // The site polls the feed.
-		v.requireTree(expected)       // Before a second listing can correct the resumed one.
-		remainingCount.Store(1 << 30) // For that listing.
+		remainingCount.Store(20)
+		_, err := New(config).listBucket(t.Context())
+		require.Error(t, err)
+		remainingCount.Store(1 << 30)
+		repeated := New(config)
+		require.NoError(t, repeated.DryRun(t.Context()))
+		require.EqualValues(t, 600, repeated.Progress().ListedCount)
+		require.EqualValues(t, 600, repeated.Progress().ProcessedCount)
 		require.EqualValues(t, 600, v.runImport(config).ListedCount)
 		v.requireTree(expected)
 	})

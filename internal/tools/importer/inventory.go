@@ -90,10 +90,12 @@ type walker struct {
 	*Importer
 	adopter *adopter
 	stack   []*directory
+
+	isExportReported map[string]bool
 }
 
 func (m *Importer) walkInventory(ctx context.Context, adopter *adopter) (err error) {
-	w := walker{m, adopter, []*directory{{}}}
+	w := walker{Importer: m, adopter: adopter, stack: []*directory{{}}}
 	if adopter != nil {
 		if w.stack[0].target, err = adopter.loadDirectory(namespace.RootID); err != nil {
 			return err
@@ -110,6 +112,9 @@ func (m *Importer) walkInventory(ctx context.Context, adopter *adopter) (err err
 }
 
 func (w *walker) visitObject(ctx context.Context, object listedObject) error {
+	if w.skipExportedKey(object.Key) {
+		return nil
+	}
 	w.processedCount.Add(1)
 	w.processedBytes.Add(object.Size)
 	components, file, hasFile := splitKey(object)

@@ -1,9 +1,7 @@
 package importer
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -17,37 +15,16 @@ import (
 	"sitefs/internal/storage/objectstore"
 )
 
-// The keys of the inventory, besides those of objects.
-const (
-	// rangePrefix and the end of a keyRange hold that range.
-	rangePrefix = "r"
-	headerKey   = "h"
-)
-
-const (
-	inventoryFormatVersion = 2
-	// listTimeout bounds the retries of one page, so that an unreachable store ends the run.
-	listTimeout = 2 * time.Minute
-)
-
-type inventoryHeader struct {
-	FormatVersion int
-	Start         time.Time
-}
+// listTimeout bounds the retries of one page, so that an unreachable store ends the run.
+const listTimeout = 2 * time.Minute
 
 // keyRange is the keys in (After, End] that are still to be listed. An empty End is unbounded.
 type keyRange struct {
-	After, End  string
-	ObjectCount int64 // Listed so far.
-	IsDone      bool
+	After, End string
+	IsDone     bool
 }
 
 func (r keyRange) contains(key string) bool { return r.End == "" || key <= r.End }
-
-func setJSON(batch *kv.Batch, key string, value any) {
-	data, _ := json.Marshal(value) // The types of this file always marshal.
-	batch.Set([]byte(key), data)
-}
 
 // lister lists ranges in parallel, and splits them while there is spare concurrency.
 type lister struct {
@@ -56,48 +33,26 @@ type lister struct {
 	activeCount atomic.Int64
 }
 
-// listBucket completes the inventory, and returns when its listing began.
+// listBucket fills the inventory, and returns when its listing began. It discards the rows of an interrupted run,
+// since their keys may have been deleted since.
 func (m *Importer) listBucket(ctx context.Context) (time.Time, error) {
-	header, ranges, err := m.openInventory()
-	if err != nil {
-		return time.Time{}, fmt.Errorf("open the inventory: %w", err)
+	var batch kv.Batch
+	batch.DeleteRange([]byte{0}, []byte{0xff})
+	if err := m.config.Inventory.Write(&batch); err != nil {
+		return time.Time{}, fmt.Errorf("clear the inventory: %w", err)
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	start := time.Now()
+	group, listContext := errgroup.WithContext(ctx)
 	lister := &lister{Importer: m, group: group}
-	for _, keyRange := range ranges {
-		m.listedCount.Add(keyRange.ObjectCount)
-		if !keyRange.IsDone {
-			lister.activeCount.Add(1)
-			lister.startRange(ctx, keyRange)
-		}
+	for _, keyRange := range []keyRange{{End: m.config.Prefix}, {After: m.config.Prefix + string(utf8.MaxRune)}} {
+		lister.activeCount.Add(1)
+		lister.startRange(listContext, keyRange)
 	}
-	return header.Start, group.Wait()
-}
-
-func (m *Importer) openInventory() (header inventoryHeader, ranges []keyRange, err error) {
-	data, err := m.config.Inventory.Get([]byte(headerKey))
-	if err != nil {
-		return header, nil, err
+	err := group.Wait()
+	if err == nil {
+		m.exportPrefixes, err = m.listExportPrefixes(ctx)
 	}
-	if data == nil {
-		header = inventoryHeader{FormatVersion: inventoryFormatVersion, Start: time.Now()}
-		ranges = []keyRange{{End: m.config.Prefix}, {After: m.config.Prefix + string(utf8.MaxRune)}}
-		var batch kv.Batch
-		setJSON(&batch, headerKey, header)
-		for _, keyRange := range ranges {
-			setJSON(&batch, rangePrefix+keyRange.End, keyRange)
-		}
-		return header, ranges, m.config.Inventory.Write(&batch)
-	}
-	if err := json.Unmarshal(data, &header); err != nil || header.FormatVersion != inventoryFormatVersion {
-		return header, nil, fmt.Errorf("header is %q, expected format version %d; remove the work directory", data, inventoryFormatVersion)
-	}
-	scanErr := m.config.Inventory.Scan([]byte(rangePrefix), kv.PrefixEnd([]byte(rangePrefix)), func(_, value []byte) bool {
-		ranges = append(ranges, keyRange{})
-		err = json.Unmarshal(value, &ranges[len(ranges)-1])
-		return err == nil
-	})
-	return header, ranges, cmp.Or(err, scanErr)
+	return start, err
 }
 
 func (l *lister) startRange(ctx context.Context, keyRange keyRange) {
@@ -129,13 +84,8 @@ func (l *lister) listRange(ctx context.Context, remaining keyRange) error {
 				addObject(&batch, listedObject{object, index+1 < len(page.Objects) && page.Objects[index+1].Key == object.Key})
 			}
 		}
-		remaining.ObjectCount += int64(batch.Len())
 		l.listedCount.Add(int64(batch.Len()))
 		tail, isSplit := l.splitRange(&remaining, page)
-		if isSplit {
-			setJSON(&batch, rangePrefix+tail.End, tail)
-		}
-		setJSON(&batch, rangePrefix+remaining.End, remaining)
 		if err := l.config.Inventory.Write(&batch); err != nil {
 			return err
 		}

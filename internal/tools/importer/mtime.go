@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"sitefs/internal/platform"
@@ -14,13 +15,22 @@ import (
 // metadataConcurrency requests run at once. They are bound by their latency.
 const metadataConcurrency = 256
 
-func (m *Importer) readWriteTimes(ctx context.Context, records []*record.Record) error {
-	return platform.ForEach(ctx, platform.System{}, len(records), metadataConcurrency, func(ctx context.Context, index int) error {
+// errVersionRemoved means that a listed version is no longer in the bucket.
+var errVersionRemoved = errors.New("the version was removed since the listing")
+
+// readWriteTimes returns records without the adoptions of removed versions.
+func (m *Importer) readWriteTimes(ctx context.Context, records []*record.Record) ([]*record.Record, error) {
+	err := platform.ForEach(ctx, platform.System{}, len(records), metadataConcurrency, func(ctx context.Context, index int) error {
 		if adoption := records[index].GetAdoption(); adoption != nil {
-			return m.readWriteTime(ctx, adoption.Version)
+			if err := m.readWriteTime(ctx, adoption.Version); !errors.Is(err, errVersionRemoved) {
+				return err
+			}
+			records[index] = nil
+			m.newCount.Add(-1)
 		}
 		return nil
 	})
+	return slices.DeleteFunc(records, func(change *record.Record) bool { return change == nil }), err
 }
 
 // readWriteTime gives an adopted version the time in its object's x-amz-meta-mtime, if that is valid.
@@ -41,8 +51,8 @@ func (m *Importer) readWriteTime(ctx context.Context, version *record.Version) e
 		m.reportFinding(FindingUnreadable, version.Content.Location.Key, "reads of the file fail, and its time is LastModified: %v", err)
 		return nil
 	}
-	if errors.Is(err, objectstore.ErrNotFound) { // It was removed since the listing.
-		return nil
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return errVersionRemoved
 	}
 	if sinceEpoch, parseErr := time.ParseDuration(metadata["mtime"] + "s"); parseErr == nil {
 		old := version.Metadata

@@ -3,6 +3,7 @@ package importer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 // objectUpdate stores another tool's write as a save to a name that has an entry.
 type objectUpdate struct {
 	*adopter
+	// parentID is the directory of the key's prefix, from which version inherits.
+	parentID    uint64
 	directoryID uint64
 	version     *record.Version
 	// baseHash is the hash of the version that was imported before, or nil for a new key.
@@ -27,9 +30,25 @@ type objectUpdate struct {
 }
 
 func (u objectUpdate) store(ctx context.Context) error {
-	if err := u.readWriteTime(ctx, u.version); err != nil {
+	if err := u.readWriteTime(ctx, u.version); errors.Is(err, errVersionRemoved) {
+		return nil
+	} else if err != nil {
 		return err
 	}
+	if err := u.syncIndex(ctx); err != nil {
+		return err
+	}
+	sources, err := u.inheritCurrentDescriptors(newAdoptionRecord(u.parentID, u.version))
+	if err == nil {
+		err = u.storeVersion(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return u.reportChangedSources(sources)
+}
+
+func (u objectUpdate) storeVersion(ctx context.Context) error {
 	key := namespace.NewKey(u.directoryID, u.version.Name)
 	for hasConflict := false; ; {
 		entry, err := u.index.GetEntry(key)
@@ -38,11 +57,7 @@ func (u objectUpdate) store(ctx context.Context) error {
 		}
 		head := entry.GetVersion()
 		if head.GetSaveId() == u.version.SaveId {
-			imported := namespace.DescribeAdoption(&record.Entry{DirectoryId: u.directoryID, Version: u.version})
-			if u.index.FormatVersion() >= namespace.FormatVersion4 {
-				imported.LineageId = merge.GetDocumentID(head.Metadata)
-			}
-			return u.client.Publish(ctx, newImportRecord(imported))
+			return u.client.Publish(ctx, newImportRecord(u.newUpdateRecord(u.directoryID, u.version, head)))
 		}
 		if directory, err := u.index.GetSubdirectory(key); err != nil {
 			return err

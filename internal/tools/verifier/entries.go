@@ -35,6 +35,10 @@ type suspect struct {
 	Generation uint64
 	// IsUnindexed means that Generation is that of a current object which the index did not have.
 	IsUnindexed, IsTombstone bool
+	// IsEarlier means that Version was not current when it was checked.
+	IsEarlier bool
+	// Version is the encoded version whose located content is damaged. Only KindContent has it.
+	Version []byte
 }
 
 func (v *Verifier) setRow(key string, value []byte) error {
@@ -45,7 +49,7 @@ func (v *Verifier) setRow(key string, value []byte) error {
 
 func (v *Verifier) addSuspect(added suspect) error {
 	value, err := json.Marshal(added)
-	return cmp.Or(err, v.setRow(fmt.Sprint(tableSuspects, added.Key.ObjectKey(), added.IsUnindexed), value))
+	return cmp.Or(err, v.setRow(fmt.Sprint(tableSuspects, added.Key.ObjectKey(), added.IsUnindexed, added.Subject), value))
 }
 
 // listPacks follows the loading of the index, so it finds every pack that the index names.
@@ -78,6 +82,9 @@ func (v *Verifier) checkFiles(ctx context.Context) error {
 	if v.config.ReadsContent {
 		workerCount = contentConcurrency
 	}
+	if err := v.checkReportedVersions(ctx); err != nil {
+		return err
+	}
 	return stored.RunWorkers(ctx, workerCount, func(ctx context.Context, submit func(stored.Node)) error {
 		return v.volume.Walk(ctx, root, func(node *stored.Node) error {
 			if node.Entry != nil {
@@ -97,7 +104,11 @@ func (v *Verifier) checkFile(ctx context.Context, node stored.Node) error {
 		kind, err = KindContent, v.checkContent(ctx, node.Path, namespace.LocateVersion(entry).Content, source)
 	}
 	if stored.IsDamage(err) {
-		err = v.addSuspect(suspect{Finding: stored.Finding{Kind: kind, Subject: node.Path, Detail: err.Error()}, Key: key, Generation: entry.Generation})
+		found := suspect{Finding: stored.Finding{Kind: kind, Subject: node.Path, Detail: err.Error()}, Key: key, Generation: entry.Generation}
+		if kind == KindContent {
+			found.Version = record.Encode(namespace.LocateVersion(entry))
+		}
+		err = v.addSuspect(found)
 	}
 	if err != nil || entry.Generation == 0 {
 		return err
@@ -158,6 +169,10 @@ func (v *Verifier) checkContent(ctx context.Context, path string, content *recor
 			return err
 		}
 	}
+	return v.checkSource(ctx, source)
+}
+
+func (v *Verifier) checkSource(ctx context.Context, source stored.Source) error {
 	if v.config.ReadsContent {
 		return v.readContent(ctx, source)
 	}
@@ -248,15 +263,18 @@ func (v *Verifier) checkHeads(ctx context.Context) error {
 		switch {
 		case err != nil || entry.GetVersionId() == head.VersionID:
 		case key.ObjectKey() != head.Key:
-			v.report(KindEntry, head.Key, "the object is for %q, whose key is %s", header.Path, key.ObjectKey())
+			return v.reportWrongHead(ctx, head, "the object is for %q, whose key is %s", header.Path, key.ObjectKey())
 		case header.Generation == entry.GetGeneration() && header.Head.SaveId == entry.GetVersion().GetSaveId(): // The bucket is a copy.
 		case feed.PrecedesAdoption(namespace.NewEntry(header, head.ETag, head.VersionID), entry):
 		case header.Generation <= entry.GetGeneration():
-			v.report(KindEntry, head.Key, "the current object of %q is version %q of generation %d, but the feed has version %q of generation %d",
+			return v.reportWrongHead(ctx, head, "the current object of %q is version %q of generation %d, but the feed has version %q of generation %d",
 				header.Path, head.VersionID, header.Generation, entry.VersionId, entry.Generation)
 		default:
 			detail := fmt.Sprintf("generation %d of %q is stored, but the feed has neither its outcome nor an intent", header.Generation, header.Path)
-			return v.addSuspect(suspect{stored.Finding{Kind: KindEntry, Subject: head.Key, Detail: detail}, key, header.Generation, true, header.Head.IsTombstone})
+			return v.addSuspect(suspect{
+				Finding: stored.Finding{Kind: KindEntry, Subject: head.Key, Detail: detail},
+				Key:     key, Generation: header.Generation, IsUnindexed: true, IsTombstone: header.Head.IsTombstone,
+			})
 		}
 		return err
 	})
@@ -281,7 +299,7 @@ func (v *Verifier) confirmSuspects(ctx context.Context) error {
 		if err = json.Unmarshal(value, &found); err == nil {
 			entry, err = v.volume.Index.GetEntry(found.Key)
 		}
-		isExplained := entry == nil || entry.Generation > found.Generation
+		isExplained := found.IsEarlier || entry == nil || entry.Generation > found.Generation
 		if found.IsUnindexed { // The collector removes a tombstone from the index and leaves its object.
 			isExplained = entry.GetGeneration() >= found.Generation || hasIntent[found.Key] || entry == nil && found.IsTombstone
 		} else if !isExplained && hasIntent[found.Key] { // A copy has only the later object, whose outcome will follow.
@@ -291,6 +309,8 @@ func (v *Verifier) confirmSuspects(ctx context.Context) error {
 		if err == nil && !isExplained {
 			v.report(found.Kind, found.Subject, "%s", found.Detail)
 			err = v.planRepair(ctx, found, entry)
+		} else if err == nil && found.Version != nil {
+			err = v.confirmEarlierVersion(ctx, found)
 		}
 		return err == nil
 	})

@@ -21,6 +21,10 @@ type Repairs struct {
 	Outcomes []*record.Record
 	// Reports make the gateways restore content from their caches.
 	Reports []*record.Record
+	// RepeatedReports are open already, and make the gateways try again.
+	RepeatedReports []*record.Record
+	// DeferredCount counts the damaged contents that have no report yet, because Reports is full.
+	DeferredCount int
 	// Fences are the entries whose current object can be written again without content from a cache.
 	Fences []*record.Entry
 	// NeedsSnapshot means that the snapshot or the feed is damaged, so that no new site can catch up.
@@ -31,7 +35,7 @@ type Repairs struct {
 
 // Publish starts the repairs other than the snapshot. client is running and has caught up.
 func (r Repairs) Publish(ctx context.Context, client *feed.Client) error {
-	if err := client.Publish(ctx, slices.Concat(r.Outcomes, r.Reports)...); err != nil {
+	if err := client.Publish(ctx, slices.Concat(r.Outcomes, r.Reports, r.RepeatedReports)...); err != nil {
 		return err
 	}
 	return platform.ForEach(ctx, platform.System{}, len(r.Fences), contentConcurrency, func(ctx context.Context, index int) error {
@@ -46,16 +50,30 @@ func (v *Verifier) Repairs() Repairs { return v.repairs }
 // planRepair adds the repair of a confirmed suspect, whose name has entry in the index.
 func (v *Verifier) planRepair(ctx context.Context, found suspect, entry *record.Entry) error {
 	if !found.IsUnindexed {
-		if version := namespace.LocateVersion(entry); version.Content.GetSize() == 0 {
-			v.addFence(entry)
-		} else if len(v.repairs.Reports) < repair.MaxReportCount {
-			v.repairs.Reports = append(v.repairs.Reports, repair.NewReport("", time.Now(), entry.DirectoryId, version, found.Detail))
+		if version := namespace.LocateVersion(entry); version.Content.GetSize() > 0 {
+			return v.addReport(entry.DirectoryId, version, found.Detail)
 		}
+		v.addFence(entry)
 		return nil
 	}
 	head, err := history.ReadEntry(ctx, v.volume.Store, found.Key.ObjectKey(), "")
 	if err == nil {
 		v.repairs.Outcomes = append(v.repairs.Outcomes, &record.Record{Kind: &record.Record_Outcome{Outcome: namespace.NewEntry(head.Header, head.ETag, head.VersionID)}})
+	}
+	return err
+}
+
+// addReport limits only the new reports of a run, so that content that nobody can repair does not block other repairs.
+func (v *Verifier) addReport(directoryID uint64, version *record.Version, detail string) error {
+	report := repair.NewReport("", time.Now(), directoryID, version, detail)
+	open, err := v.volume.Index.GetReport(report.GetReport().Id)
+	switch {
+	case open != nil:
+		v.repairs.RepeatedReports = append(v.repairs.RepeatedReports, report)
+	case len(v.repairs.Reports) < repair.MaxReportCount:
+		v.repairs.Reports = append(v.repairs.Reports, report)
+	default:
+		v.repairs.DeferredCount++
 	}
 	return err
 }
