@@ -39,6 +39,11 @@ var sessionMutations = map[string]edit{
 	"a device that has read nothing does not patch a whole save": {"filesystem/openfile/write.go", "isPartialUpdate(changedBytes, flushed.end.size)", "changedBytes > 0"},
 	"replacing unread bytes keeps their version":                 {"filesystem/openfile/write.go", "s.keepReplacedVersion(e, id, effects)", "_ = e"},
 
+	"a resize within queried appends cuts them":                              {"filesystem/openfile/write.go", "s.mergeBeforeResize(size, &effects)", ""},
+	"a resize within unknown appends keeps both":                             {"filesystem/openfile/write.go", "size < s.computeMergedEnd().size", "false"},
+	"locked writes that another has merged outlive their session":            {"filesystem/openfile/session.go", "s.keepAbandonedWrites(&effects)", ""},
+	"an unflushed save that a device with two contents replaces is reported": {"filesystem/openfile/interleaved.go", " && !s.losesUnflushedSave(m)", ""},
+
 	"a small update of unread bytes is reported": {"filesystem/openfile/replaced.go", "r.cause == causeUnreadBytes && r.isPartlyKeptBy(d)", "false"},
 	"a lock excuses a small update":              {"filesystem/openfile/replaced.go", "cause = causeLockedBytes", ""},
 	"a split save is kept whole":                 {"filesystem/openfile/replaced.go", "if author == replacer ||", "if true ||"},
