@@ -475,7 +475,6 @@ func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime
 			}
 			restored := namespace.CopyVersion(shown.Version.Replaced)
 			restored.Author, restored.DataId, restored.SaveId, restored.SaveTime = namespace.GetAuthor(restored), namespace.GetDataID(restored), 0, 0
-			t.putDirectoryChange(key.DirectoryID, nil)
 			return t.restoreDeleted(&record.Draft{DirectoryId: key.DirectoryID, Version: restored})
 		})
 	})
