@@ -20,3 +20,28 @@ After a restart or a takeover, a handle gives the same result as without it, or 
 - A read that cannot get the file's lock within 100 ms records the handles as lost until the next state.
 - `TestEveryFieldHasRecoveryRule` fails for a field that nobody has listed as recorded, derived, a reason to refuse, or harmless to reset.
 - df049876 and this code refuse each other's write handles. Neither misreads the other's records.
+- The size that a device learns from a listing or from another open is recorded only with the next request on that file. It matters to a write at that size after a colleague's truncation.
+
+## Results
+
+The design review's test has 2,000 interleavings of several writers, each with one kill.
+
+| | df049876 | Refusing every merge | Journaled state |
+|---|---|---|---|
+| Changed results | 229 | 2 | 0 |
+| Refused reclaims | 163 | 1,470 | 46 |
+
+`TestRestartChangesNoResult` adds named streams, changes of metadata, pending deletes, remote saves, second restarts and starts as a standby. It allows a refusal only after a refused write.
+In 1,800 cases it had 38 such refusals. One case differed by a duplicate copy, which it also gets without a restart in 4 runs of 60, so the test ignores duplicates.
+
+## Cost
+
+Median of a 4 KiB write by a Python client to a single gateway, in µs, two runs on a busy machine:
+
+| | df049876 | Now |
+|---|---|---|
+| Sequential | 108, 91 | 140, 122 |
+| With about 4,000 separate unflushed ranges | 152, 83 | 868, 862 |
+
+The encoding takes time in the number of ranges, so beyond 16,384 the handles are not reclaimed. A read or a size query through a durable write handle journals a record if it changes the state,
+and in a pair it then waits for the standby. That was not measured.

@@ -104,7 +104,7 @@ func (h *fileHandle) StoreRecord(_ context.Context, serverRecord []byte) error {
 	needsState := serverRecord != nil && h.session != nil
 	file.mu.Unlock()
 	if needsState {
-		return errors.Join(err, v.confirmState(file, true))
+		return errors.Join(err, h.confirmDatabaseState(), v.confirmState(file, true))
 	}
 	return errors.Join(err, v.confirmRecords(needsStandby))
 }

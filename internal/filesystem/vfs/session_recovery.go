@@ -101,7 +101,7 @@ func (r *reopening) listResumableHandles() []*recoveredHandle {
 	}
 	resumable := slices.DeleteFunc(slices.Clone(intact), func(h *recoveredHandle) bool {
 		s := decoded.findSession(h.SessionId)
-		return hasSession(h) && (s == nil || s.state.IsIncomplete() || slices.ContainsFunc(s.writers, isLost))
+		return hasSession(h) && (s == nil || s.state.IsIncomplete() || s.isDirty() && r.findLog(s.recoveryID) == nil || slices.ContainsFunc(s.writers, isLost))
 	})
 	if slices.ContainsFunc(resumable, hasSession) {
 		r.decoded = decoded
@@ -236,7 +236,7 @@ func (r *reopening) attachBranch(b branchState, sealed map[uint64]*record.Conten
 		}
 		for _, s := range stream.sessions {
 			s.stream, s.handleCount, r.sessions = stream, 1, append(r.sessions, s)
-			if log := r.findLog(s.recoveryID); s.isDirty() {
+			if log := r.findLog(s.recoveryID); s.isDirty() && log != nil {
 				s.times, s.hasEmptied, s.removedStreams = withContentTimes(nil, log.Metadata), log.HasEmptied, log.RemovedStreams
 			}
 		}
@@ -347,7 +347,7 @@ func (r *reopening) repeatFlush(b branchState, s *session, saved *record.Version
 	if s != nil {
 		flushed = s.stream
 	}
-	if !b.hasSameOpenStreams(previous, saved, flushed) || s != nil && !s.isDirty() {
+	if !b.hasSameOpenStreams(previous, saved, flushed) || s != nil && (!s.isDirty() || r.findLog(s.recoveryID) == nil) {
 		return errors.New("the last save has changed a stream other than through its sessions")
 	}
 	if c.draft.Version = saved; s == nil {

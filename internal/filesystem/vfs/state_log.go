@@ -183,7 +183,7 @@ func (r *fileRecord) releaseStateContents(sealed []*record.Content) {
 
 // abandonState makes the handles with a session lost until the next state. It needs node.mu.
 func (r *fileRecord) abandonState() {
-	r.state.outdatedCount++
+	r.state.outdatedCount, r.state.hasUnrecordedLoad = r.state.outdatedCount+1, false
 	r.retireState()
 }
 
@@ -226,6 +226,25 @@ func (h *fileHandle) confirmChange() {
 	if h.affectsState() {
 		_ = h.volume.confirmState(h.node, false) // The next write or flush meets the same error.
 	}
+}
+
+// confirmDatabaseState follows the open of h. That of a rollback journal changes its device's session of the database.
+// The caller holds no lock.
+func (h *fileHandle) confirmDatabaseState() error {
+	if !isRollbackJournal(h.openedKey) {
+		return nil
+	}
+	database := h.findCounterpart()
+	if database == nil {
+		return nil
+	}
+	database.mu.Lock()
+	needsState := database.needsState()
+	database.mu.Unlock()
+	if !needsState {
+		return nil
+	}
+	return h.volume.confirmState(database, false)
 }
 
 // affectsState reports whether the requests of h matter to a session that can outlive the process. The caller holds no lock.
