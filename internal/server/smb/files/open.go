@@ -110,6 +110,9 @@ type open struct {
 	// openedSequence is node.writeSequence at the end of CREATE.
 	openedSequence uint64
 
+	// recentAppends is guarded by node.metadataMu.
+	recentAppends []appendDigest
+
 	// recordMu orders the calls of storeRecord, and guards hasRecord. It is taken before node.mu.
 	recordMu  platform.TaskMutex
 	hasRecord bool

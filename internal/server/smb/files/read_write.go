@@ -105,7 +105,8 @@ func (s *Server) executeWrite(request *Request, o *open) wire.Status {
 		return status
 	}
 	request.Exchange.PrepareToBlock()
-	if status := s.writeData(request.Context, o, data, wire.Uint64(body, 8)); status != wire.StatusSuccess {
+	isReplay := wire.Uint32(request.Message, wire.OffsetFlags)&wire.FlagReplay != 0
+	if status := s.writeData(request.Context, o, data, wire.Uint64(body, 8), isReplay); status != wire.StatusSuccess {
 		return status
 	}
 	if wire.Uint32(body, 44)&writeFlagWriteThrough != 0 || o.mode.Load()&optionWriteThrough != 0 {
@@ -122,7 +123,7 @@ func (s *Server) executeWrite(request *Request, o *open) wire.Status {
 	return wire.StatusSuccess
 }
 
-func (s *Server) writeData(ctx context.Context, o *open, data []byte, offset uint64) wire.Status {
+func (s *Server) writeData(ctx context.Context, o *open, data []byte, offset uint64, isReplay bool) (status wire.Status) {
 	isAppendOnly := o.access&security.FileWriteData == 0
 	if isAppendOnly {
 		o.node.metadataMu.Lock(s.runtime)
@@ -136,8 +137,16 @@ func (s *Server) writeData(ctx context.Context, o *open, data []byte, offset uin
 		}
 		// Appends can arrive out of order or be replayed, and a cache writes whole pages back.
 		if offset < uint64(info.Size) && !o.mayOverwrite {
+			if isReplay && o.hasAppended(data, offset) && offset+uint64(len(data)) <= uint64(info.Size) {
+				return wire.StatusSuccess
+			}
 			return wire.StatusAccessDenied
 		}
+		defer func() {
+			if status == wire.StatusSuccess && !o.mayOverwrite {
+				o.rememberAppend(data, offset)
+			}
+		}()
 	}
 	length := uint64(len(data))
 	switch {
@@ -157,7 +166,7 @@ func (s *Server) writeData(ctx context.Context, o *open, data []byte, offset uin
 	if !s.isLogAppend(o, int64(offset), int64(length)) {
 		return s.changeData(ctx, o, kind, write)
 	}
-	status := s.applyChange(ctx, o, kind, write)
+	status = s.applyChange(ctx, o, kind, write)
 	if status == wire.StatusSuccess {
 		status = s.flushData(ctx, o)
 	}

@@ -20,9 +20,9 @@ func TestEveryFieldOfOpenHasRecoveryRule(t *testing.T) {
 		Derived: "node isDirectory isNamedStream memory requestCount idle hasUnreportedWrite mayHaveUnsentPages tree state index isPinned " +
 			"isSuperseded isModified hasWritten writeRecord lastWriteSequence openedSequence recordMu hasRecord cursorMu",
 		Refusing: "isHistory guard",
-		// A client repeats these after any reconnect, or they only spare work or keep a cache for longer.
+		// A client repeats these after any reconnect, or they only spare work or an error, or keep a cache for longer.
 		Reset: "unleased lateCloseDeadline position isArchiveChecked hasRead readByteCount isRetired watcher hasLeftCache precedesSave " +
-			"mayFlushLostWrites search extendedAttributeIndex",
+			"recentAppends mayFlushLostWrites search extendedAttributeIndex",
 	}}, nil, reflect.TypeFor[open]())
 }
 
