@@ -96,6 +96,8 @@ func getRequiredPatchProtection(e *Evidence, results *comparisonResults, lacksVe
 	case e.Handle == HandleShared && e.Patch.OverwritesMostData && unread == OriginNewer &&
 		(written != OriginNewer || !e.Patch.IsLocked || e.Patch.OverwritesUnreadData):
 		return protectionListedNotice
+	case written == OriginUnknown && !e.Patch.IsLocked && results[CompareReadRanges] != OriginNewer && e.Handle != HandleShared:
+		return protectionListedNotice
 	case written == OriginNewer || unread == OriginNewer:
 		return protectionAuxiliaryNotice
 	case e.Patch.IsLocked && e.Patch.HasRead && e.Patch.IsLocalVersion:

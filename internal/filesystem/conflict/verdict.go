@@ -202,6 +202,8 @@ func decidePatch(evidence Evidence, compare Comparer) Decision {
 	}
 	// A program that goes on updating a file may share a record with another, or read each page through its client's cache.
 	mayFollowChanges := patch.FollowsPatch && (patch.IsBesideWriter || origin == OriginUnknown || compare(CompareReadPages) == OriginNewer)
+	// A version that another writer has replaced at once is often not cached. Package openfile has compared it.
+	mayFollowChanges = mayFollowChanges || origin == OriginUnknown && patch.IsBesideWriter && compare(CompareUnreadRanges) == OriginNewer
 	if verdict == VerdictAmbiguous || mayFollowChanges || !evidence.IsOtherVersionKnown || origin == OriginLikelyNewer {
 		return markReplaced
 	}

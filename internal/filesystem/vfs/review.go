@@ -94,6 +94,7 @@ func (t *transaction) suspendReview(review *record.SaveReview) {
 	suspended.Time = t.volume.now().UnixNano()
 	key := namespace.NewKey(t.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)
 	t.putRecord(binary.BigEndian.AppendUint64(makeSuspendedPrefix(key, review.Client.User), review.SaveId), suspended)
+	t.onCommit(func() { t.volume.config.Loads.ResetFetchTime(review.Client.User) }) // Only the user's own requests fetch from now on.
 }
 
 // resumeReviews repeats the suspended reviews of the saves by user at key, of which a load record has arrived.

@@ -31,6 +31,13 @@ func (e *Exchange) RequestFetch(userName string) bool {
 	return user.isFetchQueued
 }
 
+// ResetFetchTime makes the next RequestFetch for the user fetch, however recent the last fetch is.
+func (e *Exchange) ResetFetchTime(userName string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.getUser(userName).fetchTime = time.Time{}
+}
+
 // WaitFetched returns once no fetch for the user is requested or running, or with the error of ctx.
 func (e *Exchange) WaitFetched(ctx context.Context, userName string) error {
 	return e.waitUntil(ctx, e.fetched, func() bool { return !e.getUser(userName).isFetchQueued })
