@@ -73,6 +73,8 @@ func printResolution(output *textOutput, resolution api.Resolution) {
 		output.printRow("skip", conflict.CopyPath, resolution.Error)
 	case resolution.Keep == api.KeepOriginal:
 		output.printRow("keep original", conflict.Path, conflict.Original.Describe())
+	case resolution.Keep == api.KeepCopy && resolution.Detail != "":
+		output.printRow("keep copy", conflict.Path, conflict.DescribeCopy()+": "+resolution.Detail)
 	case resolution.Keep == api.KeepCopy:
 		output.printRow("keep copy", conflict.Path, conflict.DescribeCopy())
 	default:

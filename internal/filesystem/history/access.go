@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -18,6 +19,10 @@ type Successor struct {
 	Metadata    *record.Metadata
 	// deletionTime is set if the file was deleted, other than as a step of a save.
 	deletionTime int64
+	// isLive is set for a file that has its name now.
+	isLive bool
+	// isDeleted is set with deletionTime, and also if a collector has stripped the tombstone.
+	isDeleted bool
 }
 
 // ListSuccessors follows the file of version through its renames, also those that this site has not stored
@@ -31,15 +36,41 @@ func (r *Reader) ListSuccessors(ctx context.Context, version Version) ([]Success
 	return search.successors, err
 }
 
-// visitDocument adds the successors of the document that a save moved to the temporary name of version.
+// visitDocument adds the successors of the document whose content version holds under a temporary name, as a removed
+// backup or as a discarded conflict copy. Nobody can change the ACL of such a file, so that of the document binds.
 func (s *successorSearch) visitDocument(ctx context.Context, version Version) error {
 	arrival := namespace.GetLastLive(version.Version)
-	if arrival.GetMovedFrom() == nil {
+	if arrival == nil {
+		return nil
+	}
+	since := time.Unix(0, arrival.SaveTime)
+	isRemoved := !slices.ContainsFunc(s.successors, func(successor Successor) bool {
+		return successor.isLive && merge.IsSameDocument(successor.Metadata, arrival.Metadata)
+	})
+	if arrival.ConflictOf != "" && isRemoved {
+		return s.visitOriginal(ctx, namespace.NewKey(version.DirectoryID, arrival.ConflictOf), arrival.Metadata, since)
+	}
+	if arrival.MovedFrom == nil {
 		return nil
 	}
 	directory, err := s.config.Index.GetDirectory(version.DirectoryID)
-	if err == nil && (namespace.IsTemporary(version.Name) || namespace.IsTemporary(directory.GetName())) {
-		_, err = s.visitName(ctx, namespace.GetNameKey(arrival.MovedFrom), time.Unix(0, arrival.SaveTime))
+	if err == nil && (namespace.IsTemporary(version.Name) || namespace.IsTemporary(directory.GetName()) || arrival.RenamedFrom != "" && isRemoved) {
+		_, err = s.visitName(ctx, namespace.GetNameKey(arrival.MovedFrom), since)
+	}
+	return err
+}
+
+// visitOriginal adds the successors at key, the name that the conflict copy of copied has lost, unless two unrelated files
+// were created there. The author of one then may have no rights on the other.
+func (s *successorSearch) visitOriginal(ctx context.Context, key namespace.Key, copied *record.Metadata, since time.Time) error {
+	ownCount := len(s.successors)
+	_, err := s.visitName(ctx, key, since)
+	isRelated := copied.GetWinnerDocumentId() == copied.GetCopiedDocumentId() || slices.ContainsFunc(s.successors[ownCount:], func(original Successor) bool {
+		return original.Metadata.GetCreationTime() == copied.GetCreationTime() ||
+			slices.ContainsFunc(merge.ListLineageIDs(original.Metadata), func(id uint64) bool { return slices.Contains(merge.ListLineageIDs(copied), id) })
+	})
+	if !isRelated {
+		s.successors = s.successors[:ownCount]
 	}
 	return err
 }
@@ -97,10 +128,11 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 			}
 		}
 		if last := namespace.GetLastLive(version); last != nil && !isFollowed {
-			successor := Successor{DirectoryID: key.DirectoryID, Metadata: last.Metadata}
+			successor := Successor{DirectoryID: key.DirectoryID, Metadata: last.Metadata, isLive: index == len(versions)-1 && !version.IsTombstone}
 			if version.IsTombstone && !isFollowedBySave(versions[index:]) {
 				successor.deletionTime = version.SaveTime
 			}
+			successor.isDeleted = successor.deletionTime != 0 || index+1 < len(versions) && namespace.GetLastLive(versions[index+1]) == nil
 			s.successors = append(s.successors, successor)
 		}
 	}
@@ -153,4 +185,37 @@ func (r *Reader) getCurrentDescriptor(directoryID uint64) (descriptor []byte, er
 		return err
 	})
 	return descriptor, err
+}
+
+// listAccessLimits returns the descriptors that limit the access to a version with successors.
+func (r *Reader) listAccessLimits(successors []Successor) ([][]byte, error) {
+	descriptors, err := r.listCurrentDescriptors(successors)
+	var visitedIDs []uint64
+	for _, successor := range successors {
+		if err == nil && successor.isDeleted && !slices.Contains(visitedIDs, successor.DirectoryID) {
+			var limits [][]byte
+			limits, err = r.ListDirectoryLimits(successor.DirectoryID)
+			descriptors, visitedIDs = append(descriptors, limits...), append(visitedIDs, successor.DirectoryID)
+		}
+	}
+	return descriptors, err
+}
+
+// ListDirectoryLimits returns the descriptors that limit the access to what was deleted in directoryID, whatever path that
+// has now: its own and, if it is removed, those of its ancestors up to the first live one. A revocation on any of them has
+// not reached what was already deleted.
+func (r *Reader) ListDirectoryLimits(directoryID uint64) (descriptors [][]byte, err error) {
+	err = r.config.Replica.Read(func(view *replica.View) error {
+		directories, err := view.ListPathDirectories(directoryID)
+		descriptors = nil
+		for count := len(directories); count > 0 && err == nil; count-- {
+			var descriptor []byte
+			descriptor, err = merge.InheritAlongPath(directories[:count])
+			if descriptors = append(descriptors, descriptor); !directories[count-1].IsRemoved {
+				break
+			}
+		}
+		return err
+	})
+	return descriptors, err
 }

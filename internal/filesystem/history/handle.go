@@ -72,7 +72,7 @@ func (r *Reader) openVersion(ctx context.Context, h *handle, version Version, an
 	}
 	successors, err := r.ListSuccessors(ctx, version)
 	if err == nil {
-		h.currentDescriptors, err = r.listCurrentDescriptors(successors)
+		h.currentDescriptors, err = r.listAccessLimits(successors)
 	}
 	return err
 }

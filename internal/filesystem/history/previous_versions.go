@@ -189,7 +189,9 @@ func (r *Reader) openSnapshot(ctx context.Context, h *handle, asOf time.Time) er
 	h.info = vfs.DescribeNode(h.node)
 	// Explorer shows one previous version for each distinct write time.
 	h.info.WriteTime = namespace.ConvertToFileTime(asOf.UnixNano())
-	h.info.SecurityDescriptor, err = r.getCurrentDescriptor(directory.Id)
+	if h.currentDescriptors, err = r.ListDirectoryLimits(directory.Id); err == nil {
+		h.info.SecurityDescriptor = h.currentDescriptors[0]
+	}
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
@@ -13,39 +14,127 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// This file implements one rule: content that sitefs gives a name again admits nobody whom history denies.
+// This file implements one rule: content that sitefs gives a name again has the file's present descriptor. An administrator's
+// command takes from that what history denies. A user who may read the content could save it, so theirs takes nothing.
+
+type userSaveKey struct{}
+
+// WithUserSave returns a context in which content comes back as if a user, whose access the caller has checked, had saved it.
+func WithUserSave(ctx context.Context) context.Context {
+	return context.WithValue(ctx, userSaveKey{}, true)
+}
 
 // RestrictFileAccess returns the descriptor for a new file with the content of version, which need not be stored,
-// from directoryID. The result is empty if the file can go on inheriting. The descriptors of limits also bind.
+// from directoryID. The result is empty if the file can go on inheriting. limits has the entry of the destination, if that
+// is not the name of version.
 func (r *Reader) RestrictFileAccess(ctx context.Context, directoryID uint64, version *record.Version, limits ...*record.Entry) ([]byte, error) {
-	successors, err := r.ListSuccessors(ctx, newVersion(directoryID, version))
+	source := newVersion(directoryID, version)
+	successors, err := r.ListSuccessors(ctx, source)
 	if err != nil {
 		return nil, err
 	}
+	states, destination := append([]Successor{{DirectoryID: directoryID, Metadata: version.Metadata}}, successors...), source.getKey()
 	for _, limit := range limits {
-		if last := namespace.GetLastLive(limit.Version); last != nil {
-			successors = append(successors, Successor{DirectoryID: limit.DirectoryId, Metadata: last.Metadata})
+		if destination = namespace.GetEntryKey(limit); namespace.GetLastLive(limit.Version) != nil {
+			states = slices.Insert(states, 1, Successor{DirectoryID: limit.DirectoryId, Metadata: namespace.GetLastLive(limit.Version).Metadata})
 		}
 	}
-	descriptors, err := r.listCurrentDescriptors(append([]Successor{{DirectoryID: directoryID, Metadata: version.Metadata}}, successors...))
+	var shown replica.Node
+	if err := r.config.Replica.Read(func(view *replica.View) (err error) {
+		destination.DirectoryID = view.ResolveDirectoryID(destination.DirectoryID)
+		shown, err = view.Lookup(destination)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	isReplacement := namespace.IsLive(shown.Version)
+	if isReplacement {
+		states = append(states, Successor{DirectoryID: destination.DirectoryID, Metadata: shown.Version.Metadata, isLive: true})
+	}
+	descriptors, err := r.listCurrentDescriptors(states)
 	if err != nil {
 		return nil, err
 	}
-	restricted := descriptors[0]
-	for _, limit := range descriptors[1:] {
-		if !merge.IsDefaultDescriptor(limit, false) && !merge.HaveSameDACL(&record.Metadata{SecurityDescriptor: descriptors[0]}, &record.Metadata{SecurityDescriptor: limit}) {
-			restricted = merge.Restrict(restricted, limit)
+	presentIndex, isUserSave := len(states)-1, ctx.Value(userSaveKey{}) != nil
+	for !isReplacement && !isUserSave && presentIndex > 0 && merge.IsDefaultDescriptor(descriptors[presentIndex], false) { // It has no inheritance to keep.
+		presentIndex--
+	}
+	present, result := states[presentIndex], descriptors[presentIndex]
+	if !isUserSave || !isReplacement {
+		result, err = r.restrictByStates(states, descriptors, presentIndex, isUserSave)
+	}
+	if len(version.Metadata.GetSecurityDescriptor()) == 0 && present.DirectoryID == directoryID && bytes.Equal(result, descriptors[0]) {
+		return nil, err
+	}
+	return result, err
+}
+
+// restrictByStates returns the descriptor at presentIndex without what any of states, oldest first, denies. With isUserSave,
+// the earlier states of the present file deny nothing, and a deleted file gets the grants that it has missed.
+func (r *Reader) restrictByStates(states []Successor, descriptors [][]byte, presentIndex int, isUserSave bool) (restricted []byte, err error) {
+	restricted, presentMetadata := descriptors[presentIndex], states[presentIndex].Metadata
+	if isUserSave {
+		if restricted, err = r.inheritLaterGrants(restricted, states[presentIndex]); err != nil {
+			return nil, err
 		}
 	}
-	for _, successor := range successors {
-		if successor.deletionTime != 0 && err == nil {
-			restricted, err = r.restrictToReaders(restricted, successor.DirectoryID, successor.deletionTime)
+	present := &record.Metadata{SecurityDescriptor: restricted}
+	for index, state := range states {
+		limit, isSameFile := descriptors[index], merge.IsSameDocument(state.Metadata, presentMetadata)
+		isEarlierState := !state.isLive && (isSameFile || state.Metadata.GetCreationTime() == presentMetadata.GetCreationTime())
+		if index == presentIndex || merge.IsDefaultDescriptor(limit, false) || isUserSave && isEarlierState {
+			continue
+		}
+		// Each save by another user's temporary file changes the owner.
+		hasOnlyOtherOwner := isSameFile && merge.HaveSameEntries(present, &record.Metadata{SecurityDescriptor: limit})
+		restricted = merge.RestrictPresent(restricted, limit, hasOnlyOtherOwner)
+		// The inheritance of the present file says nothing about the content of another.
+		isLastState := !slices.ContainsFunc(states[index+1:], func(later Successor) bool { return merge.IsSameDocument(later.Metadata, state.Metadata) })
+		if !isSameFile && isLastState && merge.IsProtected(limit) && !merge.HaveSameDACL(present, &record.Metadata{SecurityDescriptor: restricted}) {
+			restricted = merge.Protect(restricted)
 		}
 	}
-	if bytes.Equal(restricted, descriptors[0]) {
-		restricted = version.Metadata.GetSecurityDescriptor()
+	for _, state := range states {
+		if state.deletionTime != 0 && err == nil {
+			restricted, err = r.restrictToReaders(restricted, state.DirectoryID, state.deletionTime)
+		}
 	}
 	return restricted, err
+}
+
+// inheritLaterGrants returns descriptor, that of state, with the grants on its directory that missed it because it was deleted.
+func (r *Reader) inheritLaterGrants(descriptor []byte, state Successor) ([]byte, error) {
+	if state.deletionTime == 0 {
+		return descriptor, nil
+	}
+	var directory *record.Directory
+	err := r.config.Replica.Read(func(view *replica.View) (err error) {
+		directory, err = view.GetDirectory(view.ResolveDirectoryID(state.DirectoryID))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return merge.InheritLaterGrants(descriptor, directory.GetMetadata(), state.deletionTime)
+}
+
+// CompareFileAccess takes descriptor, a result of RestrictFileAccess, for the name in directoryID that shows the file or
+// tombstone current, or nil. It returns the descriptor to store, and those who lose access to the file.
+func (r *Reader) CompareFileAccess(directoryID uint64, current *record.Version, descriptor []byte) (stored []byte, revoked []security.SID, err error) {
+	last := namespace.GetLastLive(current)
+	if last == nil {
+		return descriptor, nil, nil
+	}
+	resolved, err := r.listCurrentDescriptors([]Successor{
+		{DirectoryID: directoryID, Metadata: last.Metadata}, {DirectoryID: directoryID, Metadata: &record.Metadata{SecurityDescriptor: descriptor}},
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	if namespace.IsLive(current) && bytes.Equal(resolved[0], resolved[1]) {
+		return current.Metadata.GetSecurityDescriptor(), nil, nil
+	}
+	return descriptor, merge.ListRevokedTrustees(resolved[0], resolved[1]), nil
 }
 
 // RestrictDirectoryAccess is RestrictFileAccess for a new directory in the place of one that was removed or moved.

@@ -156,15 +156,15 @@ func (r *Reader) openNameDirectory(ctx context.Context, h *handle, child *Child,
 		}
 		successors = append(successors, added...)
 	}
-	if h.currentDescriptors, err = r.listCurrentDescriptors(successors); err != nil {
+	if h.currentDescriptors, err = r.listAccessLimits(successors); err != nil {
 		return err
 	}
 	for _, directory := range child.Directories {
-		descriptor, err := r.getCurrentDescriptor(directory.Id)
+		descriptors, err := r.ListDirectoryLimits(directory.Id)
 		if err != nil {
 			return err
 		}
-		h.currentDescriptors = append(h.currentDescriptors, descriptor)
+		h.currentDescriptors = append(h.currentDescriptors, descriptors...)
 	}
 	h.info = r.describeNameDirectory(h.path)
 	h.list = func(ctx context.Context) ([]vfs.Info, error) {

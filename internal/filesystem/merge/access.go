@@ -96,7 +96,7 @@ func mergeDACLs(local, remote accessSide) (merged *security.ACL, isExact bool) {
 	localGrants, isLocalExact := findNewGrants(local, remote)
 	remoteGrants, isRemoteExact := findNewGrants(remote, local)
 	if !isLocalExact || !isRemoteExact {
-		return intersectDACLs(remote.DACL, local.DACL), false
+		return intersectDACLs(remote.DACL, local.DACL, areBothInherited), false
 	}
 	var list entryList
 	hasLocalMasks, hasRemoteMasks := true, true
@@ -120,7 +120,7 @@ func mergeDACLs(local, remote accessSide) (merged *security.ACL, isExact bool) {
 		return local.DACL, true
 	case !slices.IsSortedFunc(local.entries, compareCanonically), !slices.IsSortedFunc(remote.entries, compareCanonically):
 		// Sorting changes the meaning of a list that is not in the canonical order.
-		return intersectDACLs(remote.DACL, local.DACL), false
+		return intersectDACLs(remote.DACL, local.DACL, areBothInherited), false
 	}
 	slices.SortStableFunc(list.entries, compareCanonically)
 	return &security.ACL{Entries: list.entries}, true

@@ -19,8 +19,12 @@ const (
 )
 
 // Restrict returns descriptor without the access that limit does not grant. If either is absent, which
-// means inherited, there is nothing to compare, and it returns the other.
+// means inherited, there is nothing to compare, and it returns the other. The result has the control flags of descriptor.
 func Restrict(descriptor, limit []byte) []byte {
+	return restrictEntries(descriptor, limit, areBothInherited)
+}
+
+func restrictEntries(descriptor, limit []byte, isInherited inheritanceRule) []byte {
 	if len(descriptor) == 0 {
 		return limit
 	}
@@ -34,7 +38,7 @@ func Restrict(descriptor, limit []byte) []byte {
 		expandOwnerRights(parsedLimit)
 	}
 	result := *parsed
-	result.DACL = intersectDACLs(parsed.DACL, parsedLimit.DACL)
+	result.DACL = intersectDACLs(parsed.DACL, parsedLimit.DACL, isInherited)
 	// An owner may rewrite the DACL, unless that has an entry for OwnerRights.
 	if hasOtherOwner {
 		result.DACL = &security.ACL{Entries: listEntries(result.DACL)}

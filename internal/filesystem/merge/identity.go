@@ -18,8 +18,8 @@ func IsSameDocument(a, b *record.Metadata) bool {
 }
 
 // IsRecreated reports whether version, which may be nil, was created in place of the file with creationTime. A save that
-// removes its file and creates it again makes a new document, which inherits only that time. A file that is renamed to
-// the name inherits it too, but is another file.
+// removes its file and creates it again inherits that time, also where it makes a new document. A file that is renamed
+// to the name inherits it too, but is another file.
 func IsRecreated(version *record.Version, creationTime int64) bool {
 	return creationTime != 0 && version.GetMetadata().GetCreationTime() == creationTime && version.GetMovedFrom() == nil
 }

@@ -10,13 +10,18 @@ import (
 // maxEntryCount is more grants than an encoded list can hold, since each takes at least 16 of its 65,535 bytes.
 const maxEntryCount = 4096
 
+// inheritanceRule reports whether the rights that a and b have in common become an inherited entry.
+type inheritanceRule func(a, b grant) bool
+
+func areBothInherited(a, b grant) bool { return a.isInherited() && b.isInherited() }
+
 // intersectDACLs returns a list that grants no token more than either a or b does. Of the entries that
 // encodeDescriptor would drop, it may omit some.
-func intersectDACLs(a, b *security.ACL) *security.ACL {
+func intersectDACLs(a, b *security.ACL, isInherited inheritanceRule) *security.ACL {
 	if isSameACL(a, b) {
 		return a
 	}
-	result := intersection{trustees: map[security.SID]*trustee{}}
+	result := intersection{trustees: map[security.SID]*trustee{}, isInherited: isInherited}
 	firstEntries, secondEntries := listEntries(a), listEntries(b)
 	for _, entry := range slices.Concat(firstEntries, secondEntries) {
 		if isDenial(entry) {
@@ -43,7 +48,8 @@ func intersectDACLs(a, b *security.ACL) *security.ACL {
 // intersection takes constant time, and no hashing, for each pair of grants.
 type intersection struct {
 	entryList
-	trustees map[security.SID]*trustee
+	trustees    map[security.SID]*trustee
+	isInherited inheritanceRule
 	// grantCounts holds the numbers of explicit and of inherited grants.
 	grantCounts [2]int
 }
@@ -60,6 +66,8 @@ type grant struct {
 	flags       uint8
 	isUniversal bool
 }
+
+func (g grant) isInherited() bool { return g.flags&security.ACEInherited != 0 }
 
 // listGrants returns those of entries that allow a right that no earlier one with their SID and flags allows.
 func (x *intersection) listGrants(entries []security.ACE) (grants []grant) {
@@ -85,6 +93,9 @@ func (x *intersection) addCommonGrant(grantee *trustee, a, b grant) {
 	appliesToNothing := flags&(security.ACEInheritOnly|inheritFlags) == security.ACEInheritOnly
 	if mask == 0 || appliesToNothing {
 		return
+	}
+	if x.isInherited(a, b) {
+		flags |= security.ACEInherited
 	}
 	if number := grantee.entryNumbers[flags]; number > 0 {
 		x.entries[number-1].Mask |= mask

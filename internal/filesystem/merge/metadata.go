@@ -78,12 +78,21 @@ func HaveSameEntries(a, b *record.Metadata) bool {
 // HasInheritedDACL reports whether directory has the DACL that it gets from the descriptor parent, or from the default
 // if that is absent.
 func HasInheritedDACL(directory *record.Metadata, parent []byte) bool {
-	own := parseDescriptor(directory.GetSecurityDescriptor())
+	return hasInheritedDACL(directory, parent, true)
+}
+
+// HasInheritedFileDACL is HasInheritedDACL for a file.
+func HasInheritedFileDACL(file *record.Metadata, parent []byte) bool {
+	return hasInheritedDACL(file, parent, false)
+}
+
+func hasInheritedDACL(metadata *record.Metadata, parent []byte, isDirectory bool) bool {
+	own := parseDescriptor(metadata.GetSecurityDescriptor())
 	if own == nil {
 		return false
 	}
 	creator := &security.Token{User: own.Owner, PrimaryGroup: own.Group}
-	inherited, err := security.Inherit(cmp.Or(parseDescriptor(parent), security.NewDefaultDescriptor(true)), nil, true, creator)
+	inherited, err := security.Inherit(cmp.Or(parseDescriptor(parent), security.NewDefaultDescriptor(true)), nil, isDirectory, creator)
 	return err == nil && isSameACL(own.DACL, inherited.DACL)
 }
 

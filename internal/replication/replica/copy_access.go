@@ -34,7 +34,7 @@ func (v *View) restrictAccess(directoryID uint64, metadata *record.Metadata, lim
 		if err := cmp.Or(err, limitErr); err != nil {
 			return err
 		}
-		metadata.SecurityDescriptor = merge.Restrict(descriptor, limitDescriptor)
+		metadata.SecurityDescriptor = merge.RestrictWithInheritance(descriptor, limitDescriptor)
 	}
 	return nil
 }

@@ -328,6 +328,11 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 		version.Site = r.config.Site
 		version.SaveTime = max(cmp.Or(version.SaveTime, now), latestTime+1)
 	}
+	if previous == nil && !version.IsTombstone && !file.IsMetadataOnly {
+		if previous, err = t.continueRecreatedFile(key, version, node.Version); err != nil {
+			return 0, err
+		}
+	}
 	if !version.IsTombstone {
 		t.deriveMetadata(version, previous, node.Version, entry)
 		if version.UnchangedFields = namespace.FindUnchangedFields(version, node.Version); node.IsPending {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"sitefs/internal/filesystem/history"
 	"sitefs/internal/server/admin/api"
 )
 
@@ -17,7 +18,11 @@ type Actor struct {
 type actorKey struct{}
 
 // WithActor returns a context whose resolutions, recoveries, dismissals and restores are attributed to actor.
+// They change access rights as a save by that user would.
 func WithActor(ctx context.Context, actor Actor) context.Context {
+	if actor.User != "" {
+		ctx = history.WithUserSave(ctx)
+	}
 	return context.WithValue(ctx, actorKey{}, actor)
 }
 

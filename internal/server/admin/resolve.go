@@ -13,6 +13,7 @@ import (
 
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/security"
 	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
@@ -56,13 +57,23 @@ func (s *Service) ResolveConflict(ctx context.Context, request api.ResolveReques
 	if err != nil {
 		return api.Result{}, err
 	}
-	return s.applyResolution(ctx, item, request)
+	result, _, err := s.applyResolution(ctx, item, request)
+	return result, err
+}
+
+// copyAccess is the access to the content of a conflict copy at the name of its original.
+type copyAccess struct {
+	descriptor []byte
+	// revoked holds those who lose access to the original.
+	revoked []security.SID
+	// securityStamps are those of the copy and the original from which descriptor was computed.
+	securityStamps [2]int64
 }
 
 // prepareResolution returns the result of restrictCopyAccess, or an error if request cannot be applied. It changes nothing.
-func (s *Service) prepareResolution(ctx context.Context, item conflict, request api.ResolveRequest) (descriptor []byte, err error) {
+func (s *Service) prepareResolution(ctx context.Context, item conflict, request api.ResolveRequest) (access copyAccess, err error) {
 	if err = request.Validate(item.Conflict); err == nil && request.Keep == api.KeepCopy {
-		descriptor, err = s.restrictCopyAccess(ctx, item)
+		access, err = s.restrictCopyAccess(ctx, item)
 	}
 	if err == nil {
 		err = s.site.Replica.Read(func(view *replica.View) error {
@@ -70,42 +81,56 @@ func (s *Service) prepareResolution(ctx context.Context, item conflict, request 
 			return err
 		})
 	}
-	return descriptor, err
+	return access, err
 }
 
-func (s *Service) applyResolution(ctx context.Context, item conflict, request api.ResolveRequest) (api.Result, error) {
+// applyResolution also returns those who have lost access to the original.
+func (s *Service) applyResolution(ctx context.Context, item conflict, request api.ResolveRequest) (api.Result, []security.SID, error) {
 	format := map[string]string{
 		api.KeepOriginal: "Kept %[1]s. The other content is in the history of %[2]s.",
 		api.KeepCopy:     "%[1]s now has the content of %[2]s. Its earlier content is in its history.",
 		api.KeepBoth:     "Kept both %[1]s and %[2]s.",
 	}[request.Keep]
-	descriptor, err := s.prepareResolution(ctx, item, request)
+	access, err := s.prepareResolution(ctx, item, request)
 	if err == nil { // The claim of a refused choice would block the other sites.
 		err = s.claimResolution(ctx, item, request.Keep)
 	}
 	if err == nil {
 		err = s.changeFiles(ctx, func(r *replica.Reconciliation) error {
-			return resolveCopy(r, item, request, descriptor, getActor(ctx).getAuthorName())
+			return resolveCopy(r, item, request, access, getActor(ctx).getAuthorName())
 		})
 	}
 	if err != nil {
-		return api.Result{}, err
+		return api.Result{}, nil, err
 	}
-	return s.recordActorAction(ctx, "resolve_conflict", item.Path, format, item.Path, item.CopyPath)
+	result, err := s.recordActorAction(ctx, "resolve_conflict", item.Path, format+"%[3]s", item.Path, item.CopyPath, formatNote(s.describeRevocation(access.revoked)))
+	return result, access.revoked, err
 }
 
-// restrictCopyAccess returns the descriptor for the content of a conflict copy at the name of its original.
-func (s *Service) restrictCopyAccess(ctx context.Context, item conflict) ([]byte, error) {
-	var node replica.Node
+func (s *Service) restrictCopyAccess(ctx context.Context, item conflict) (access copyAccess, err error) {
+	var versions [2]*record.Version
 	if err := s.site.Replica.Read(func(view *replica.View) (err error) {
-		node, err = view.Lookup(item.key)
+		versions, access.securityStamps, err = lookupSides(view, item)
 		return err
 	}); err != nil {
-		return nil, err
+		return access, err
 	}
 	// The latest possible time selects only current ACLs, which need no store.
-	replacement := &record.Version{Name: item.originalKey.Name, Metadata: node.Version.GetMetadata(), SaveTime: math.MaxInt64}
-	return s.site.History.RestrictFileAccess(ctx, item.originalKey.DirectoryID, replacement)
+	replacement := &record.Version{Name: item.originalKey.Name, Metadata: versions[0].GetMetadata(), SaveTime: math.MaxInt64}
+	if access.descriptor, err = s.site.History.RestrictFileAccess(ctx, item.originalKey.DirectoryID, replacement); err == nil {
+		access.descriptor, access.revoked, err = s.site.History.CompareFileAccess(item.originalKey.DirectoryID, versions[1], access.descriptor)
+	}
+	return access, err
+}
+
+// lookupSides returns what the names of the copy and of the original show, and their security stamps.
+func lookupSides(view *replica.View, item conflict) (versions [2]*record.Version, securityStamps [2]int64, err error) {
+	for index, key := range []namespace.Key{item.key, item.originalKey} {
+		node, lookupErr := view.Lookup(key)
+		versions[index], err = node.Version, cmp.Or(err, lookupErr)
+		securityStamps[index] = namespace.GetLastLive(node.Version).GetMetadata().GetSecurityStamp()
+	}
+	return versions, securityStamps, err
 }
 
 // checkResolution returns the version of the conflict copy and the name of its original, or an error if request cannot be applied.
@@ -129,9 +154,9 @@ func checkResolution(view *replica.View, item conflict, request api.ResolveReque
 	return node.Version, original.name, err
 }
 
-// resolveCopy applies request. descriptor is the result of restrictCopyAccess. Each choice saves a file that it keeps,
+// resolveCopy applies request. access is the result of restrictCopyAccess. Each choice saves a file that it keeps,
 // so that a delete that another site has made meanwhile cannot leave neither.
-func resolveCopy(r *replica.Reconciliation, item conflict, request api.ResolveRequest, descriptor []byte, user string) error {
+func resolveCopy(r *replica.Reconciliation, item conflict, request api.ResolveRequest, access copyAccess, user string) error {
 	version, originalName, err := checkResolution(r.View, item, request)
 	actor := r.NewAuthor(user, [16]byte{})
 	switch {
@@ -146,9 +171,12 @@ func resolveCopy(r *replica.Reconciliation, item conflict, request api.ResolveRe
 			Metadata: version.Metadata, Content: version.Content, Streams: version.Streams,
 		}, nil, actor)
 	default:
+		if _, securityStamps, err := lookupSides(r.View, item); err != nil || securityStamps != access.securityStamps {
+			return cmp.Or[error](err, api.Errorf(http.StatusConflict, "the ACL of %s or of its copy has just changed", item.Path))
+		}
 		if version, err = r.RenameFile(item.key, originalName.DirectoryId, originalName.Name, actor); err == nil {
 			restricted := merge.CopyMetadata(version.Metadata)
-			restricted.SecurityDescriptor = descriptor
+			restricted.SecurityDescriptor = access.descriptor
 			version.Metadata = merge.Derive(restricted, version.Metadata, time.Now().UnixNano())
 		}
 	}

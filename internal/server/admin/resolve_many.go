@@ -128,14 +128,17 @@ func (s *Service) resolveOriginal(ctx context.Context, tasks []resolutionTask, i
 		if task.request.OriginalID = originalID; hasListedData {
 			task.request.OriginalID, task.item.Original = api.FormatID(current.SaveId), api.NewVersion(current)
 		}
+		var access copyAccess
 		var err error
 		if isDryRun {
-			_, err = s.prepareResolution(ctx, task.item, task.request)
+			access, err = s.prepareResolution(ctx, task.item, task.request)
 		} else {
-			_, err = s.applyResolution(ctx, task.item, task.request)
+			_, access.revoked, err = s.applyResolution(ctx, task.item, task.request)
 		}
 		if err != nil {
 			task.result.Error = err.Error()
+		} else {
+			task.result.Detail = s.describeRevocation(access.revoked)
 		}
 	}
 }

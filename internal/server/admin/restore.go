@@ -85,7 +85,7 @@ func (s *Service) RestoreVersion(ctx context.Context, request api.RestoreRequest
 	case item.Action == "":
 		return api.Result{Path: request.Path, Message: "/" + request.Path + " already has the content of that version."}, nil
 	}
-	return api.Result{Path: request.Path, Message: "Restored /" + request.Path + ". Its other versions stay in its history."}, nil
+	return api.Result{Path: request.Path, Message: "Restored /" + request.Path + ". Its other versions stay in its history." + formatNote(item.Detail)}, nil
 }
 
 func (s *Service) newRestoreJob(ctx context.Context, request api.RestoreRequest, onItem func(api.RestoreItem)) *restore.Job {
@@ -93,7 +93,7 @@ func (s *Service) newRestoreJob(ctx context.Context, request api.RestoreRequest,
 	if request.VersionID != "" {
 		detail = "restore to version " + request.VersionID
 	}
-	return &restore.Job{History: s.site.History, Replica: s.site.Replica, Request: request, AuthorName: getActor(ctx).getAuthorName(), OnItem: func(item api.RestoreItem) {
+	return &restore.Job{History: s.site.History, Replica: s.site.Replica, Request: request, AuthorName: getActor(ctx).getAuthorName(), DescribeRevocation: s.describeRevocation, OnItem: func(item api.RestoreItem) {
 		if !request.DryRun && item.Action != api.ActionKeep && item.Action != api.ActionSkip {
 			s.Audit(ctx, api.AuditRecord{Action: item.Action, Path: item.Path, Detail: detail})
 		}

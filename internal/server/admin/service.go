@@ -28,6 +28,7 @@ import (
 	"sitefs/internal/server/blocklist"
 	"sitefs/internal/server/site"
 	"sitefs/internal/server/smb"
+	"sitefs/internal/server/smb/auth"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
@@ -64,6 +65,8 @@ type Config struct {
 	HTTP                              httpserver.Config
 	Logger                            *slog.Logger
 	SharePaths                        api.SharePaths
+	// LocalUsers names the trustees in messages.
+	LocalUsers []auth.User
 	// Pair is nil for a single gateway, which EnablePair restarts as a member of the pair in its configuration file.
 	Pair       PairMember
 	EnablePair func() error

@@ -25,6 +25,7 @@ func (g *gateway) getAdminConfig(release string) admin.Config {
 		CheckLifecycle: func(ctx context.Context) error { return checkVersionRetention(ctx, g.bucket, c.Store.Prefix) },
 		EnablePair:     g.enablePair,
 		Presence:       g.presence,
+		LocalUsers:     c.SMB.ListLocalUsers(),
 	}
 	if g.member != nil {
 		adminConfig.Pair = g.member

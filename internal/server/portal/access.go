@@ -55,13 +55,23 @@ func (r *userRequest) mayReadNode(path string, node replica.Node) bool {
 }
 
 // mayReadLastState reports whether the last ACL of the file of version, a save or delete in directoryID, lets the user read it.
+// A deleted file also needs mayListFormerDirectory.
 func (r *userRequest) mayReadLastState(path string, directoryID uint64, version *record.Version) bool {
 	var info vfs.Info
 	err := r.site.Replica.Read(func(view *replica.View) (err error) {
 		info.SecurityDescriptor, err = view.ResolveFileDescriptor(directoryID, namespace.GetLastLive(version).GetMetadata())
 		return err
 	})
-	return err == nil && r.access.ComputeAccess(r.token, path, &info)&security.FileReadData != 0
+	return err == nil && r.access.ComputeAccess(r.token, path, &info)&security.FileReadData != 0 &&
+		(!version.IsTombstone || version.IsRenamed || r.mayListFormerDirectory(getParent(path), directoryID))
+}
+
+// mayListFormerDirectory reports whether the user may see what was deleted in directoryID, which has or had path.
+func (r *userRequest) mayListFormerDirectory(path string, directoryID uint64) bool {
+	descriptors, err := r.site.History.ListDirectoryLimits(directoryID)
+	return err == nil && !slices.ContainsFunc(descriptors, func(descriptor []byte) bool {
+		return r.access.ComputeAccess(r.token, path, &vfs.Info{IsDirectory: true, SecurityDescriptor: descriptor})&security.FileReadData == 0
+	})
 }
 
 // mayReadName reports whether the user may read what has path, or what last had it. It does not use the store.
@@ -74,11 +84,21 @@ func (r *userRequest) mayReadName(path string) bool {
 	}); err != nil || !r.hasRights(path, security.FileReadData) {
 		return false
 	}
-	return node.IsLive() || namespace.GetLastLive(node.Version) == nil || r.mayReadLastState(path, key.DirectoryID, node.Version)
+	if !node.IsLive() && node.Version == nil { // It may have been in a directory that has left its path.
+		components, err := r.site.History.ResolvePath(path)
+		if err != nil {
+			return false
+		}
+		if files := components[len(components)-1].Files; len(files) > 0 {
+			key.DirectoryID, node.Version = files[0].DirectoryId, files[0].Version
+		}
+	} else if node.IsLive() {
+		return true
+	}
+	return namespace.GetLastLive(node.Version) == nil || r.mayReadLastState(path, key.DirectoryID, node.Version)
 }
 
 // mayReplace reports whether the user could put another file at path over SMB, with any directories that it needs.
-// Writing is not enough, because the new file brings its own owner and ACL.
 func (r *userRequest) mayReplace(path string) bool {
 	node, err := r.lookupPath(path)
 	if err != nil || node.Directory != nil || node.IsLive() && !r.hasRights(path, security.FileReadData|security.FileWriteData|security.Delete) {

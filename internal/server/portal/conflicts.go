@@ -28,6 +28,8 @@ type conflictLists struct {
 	cutOffSaves, notices []reportRow
 	// hiddenCount is how many more of the user's conflicts and cut-off saves they may read, but not discover.
 	hiddenCount int
+	// unreadableCount is how many of the user's conflicts have one side that they may read, and one that they may not.
+	unreadableCount int
 }
 
 // conflictRow is a conflict copy whose two sides the user may read.
@@ -76,7 +78,13 @@ func (r *userRequest) listConflicts() (*conflictLists, error) {
 			lists.notices = append(lists.notices, r.newReportRow(item))
 		}
 	}
-	own, hiddenCount := r.selectReadable(lists, func(item api.Conflict) bool { return slices.ContainsFunc(item.ListUsers(), r.isUser) })
+	isOwn := func(item api.Conflict) bool { return slices.ContainsFunc(item.ListUsers(), r.isUser) }
+	for _, item := range lists.copies {
+		if isOwn(item) && r.mayReadName(item.Path) != r.mayReadName(item.CopyPath) {
+			lists.unreadableCount++
+		}
+	}
+	own, hiddenCount := r.selectReadable(lists, isOwn)
 	lists.own, lists.hiddenCount = own, lists.hiddenCount+hiddenCount
 	r.conflictLists = lists
 	return lists, nil
@@ -129,12 +137,13 @@ func (c conflictRow) translateChoice(choice string) (keep string, err error) {
 }
 
 type conflictsPage struct {
-	Filter      string
-	IsEveryone  bool
-	Rows        []conflictRow
-	CutOffSaves []reportRow
-	HiddenCount int
-	Pager       pager
+	Filter          string
+	IsEveryone      bool
+	Rows            []conflictRow
+	CutOffSaves     []reportRow
+	HiddenCount     int
+	UnreadableCount int
+	Pager           pager
 }
 
 func (r *userRequest) showConflicts() error {
@@ -143,7 +152,7 @@ func (r *userRequest) showConflicts() error {
 		return err
 	}
 	data := conflictsPage{Filter: r.request.Form.Get("filter"), IsEveryone: r.request.Form.Has("everyone"), Rows: lists.own, CutOffSaves: lists.cutOffSaves, HiddenCount: lists.hiddenCount}
-	if data.IsEveryone {
+	if data.UnreadableCount = lists.unreadableCount; data.IsEveryone {
 		data.Rows, _ = r.selectReadable(lists, func(api.Conflict) bool { return true })
 	}
 	data.Rows = slices.DeleteFunc(slices.Clone(data.Rows), func(row conflictRow) bool { return !r.matchesFilter(row.Path, data.Filter) })

@@ -9,8 +9,6 @@ import (
 	"sitefs/internal/filesystem/history"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/security"
-	"sitefs/internal/filesystem/vfs"
-	"sitefs/internal/replication/replica"
 	"sitefs/internal/server/admin/api"
 )
 
@@ -110,11 +108,7 @@ func (r *userRequest) selectListable(directory searchDirectory) history.Lineage 
 		return nil
 	}
 	return slices.DeleteFunc(directory.lineage, func(candidate *history.Directory) bool {
-		info := vfs.Info{IsDirectory: true}
-		return candidate.HasLeftPath || r.site.Replica.Read(func(view *replica.View) (err error) {
-			info.SecurityDescriptor, err = view.ResolveDirectoryDescriptor(candidate.Id)
-			return err
-		}) != nil || r.access.ComputeAccess(r.token, directory.path, &info)&security.FileReadData == 0
+		return candidate.HasLeftPath || !r.mayListFormerDirectory(directory.path, candidate.Id)
 	})
 }
 

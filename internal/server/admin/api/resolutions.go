@@ -14,6 +14,8 @@ type ResolveManyRequest struct {
 type Resolution struct {
 	Conflict Conflict `json:"conflict"`
 	Keep     string   `json:"keep"`
+	// Detail, if set, names those who lose access to the file.
+	Detail string `json:"detail,omitempty"`
 	// Error, if set, is why the conflict is unchanged.
 	Error string `json:"error,omitempty"`
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -83,16 +84,28 @@ func (j *Job) tryRestoreFile(ctx context.Context, t task, collectionSequence uin
 	if j.Request.VersionID == "" && target.MovedFrom != nil && history.IsAfter(target, j.Request.At) {
 		item.Detail = fmt.Sprintf("it was named %s at that time", target.MovedFrom.Name)
 	}
-	if draft.Metadata.SecurityDescriptor = descriptor; !bytes.Equal(descriptor, target.Metadata.GetSecurityDescriptor()) {
-		item.Detail = "its ACL has changed since, so it grants only what both ACLs grant"
-	}
 	if found.HasUnstoredSource {
 		item.Detail = describeUnstoredSource(target)
+	}
+	descriptor, revoked, err := j.History.CompareFileAccess(child.Files[0].DirectoryId, cmp.Or(current, getDeleted(child.Files[0].Version)), descriptor)
+	if err != nil {
+		return item, err
+	}
+	if draft.Metadata.SecurityDescriptor = descriptor; len(revoked) > 0 {
+		item.Detail = strings.TrimPrefix(item.Detail+"; "+j.DescribeRevocation(revoked), "; ")
 	}
 	if namespace.IsLive(current) {
 		draft.Metadata.FileId = cmp.Or(current.Metadata.GetFileId(), draft.Metadata.FileId)
 	}
 	return item, j.replaceFile(parent, child, current, draft, collectionSequence)
+}
+
+// getDeleted returns version if it is a tombstone, or else nil.
+func getDeleted(version *record.Version) *record.Version {
+	if version.IsTombstone {
+		return version
+	}
+	return nil
 }
 
 // describeUnstoredSource states a doubt: the only evidence of the age of arrival is a creation time, which a client can set.
@@ -237,7 +250,7 @@ func (j *Job) replaceFile(parent *directory, child *history.Child, current, draf
 			_, err = r.SaveFile(directoryID, draft) // The uploader keeps the edit as history or as a cut-off save.
 		case node.IsPending:
 			err = skipError("it has a change that is not stored yet")
-		case node.Version.GetSaveId() != current.GetSaveId():
+		case node.Version.GetSaveId() != current.GetSaveId(), node.Version.GetMetadata().GetSecurityStamp() != current.GetMetadata().GetSecurityStamp():
 			err = skipError("it changed during the restore")
 		case draft == nil:
 			err = r.DeleteFile(key, r.NewAuthor(j.AuthorName, [16]byte{}))

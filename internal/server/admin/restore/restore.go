@@ -14,6 +14,7 @@ import (
 	"sitefs/internal/filesystem/history"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/security"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/server/admin/api"
@@ -43,6 +44,8 @@ type Job struct {
 	ListOpenFiles func() []api.OpenFile
 	// ClockOffsets holds how far the clock of a site is ahead of the local one, if they differ by MinClockOffset.
 	ClockOffsets map[string]time.Duration
+	// DescribeRevocation returns the detail of an item whose file loses the trustees revoked.
+	DescribeRevocation func(revoked []security.SID) string
 	// OnItem is called, by one goroutine at a time, for each path that differs.
 	OnItem func(api.RestoreItem)
 

@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"sitefs/internal/filesystem/merge"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/storage/record"
+)
+
+// A save that deletes its file, or moves it aside, and creates it again continues the document, as a save by temporary file
+// does. A change of the document's access rights that races the save therefore reaches the new file.
+
+// continueRecreatedFile returns the metadata from which version, a change of key, derives if it is the new file of such a
+// save. Otherwise it returns nil. tombstone is what key shows, and may also be a file or nil.
+func (t *Transaction) continueRecreatedFile(key namespace.Key, version *record.Version, tombstone *record.Version) (*record.Metadata, error) {
+	original := tombstone.GetReplaced().GetMetadata()
+	isOwnRemoval := tombstone.GetIsTombstone() && tombstone.Site == version.Site && tombstone.User == version.User && !isRenamedToOrdinaryName(tombstone)
+	if !isOwnRemoval || !merge.IsRecreated(version, original.GetCreationTime()) || merge.IsSameDocument(original, version.Metadata) ||
+		version.Metadata.FileId == original.FileId || namespace.IsEphemeral(key.Name) || namespace.IsTemporary(key.Name) {
+		return nil, nil
+	}
+	continued := merge.CopyMetadata(version.Metadata)
+	// A stored tombstone also has the changes that arrived while the new file was open.
+	if slices.ContainsFunc(original.AccessChanges, func(change *record.AccessChange) bool { return change.GetStamp() > tombstone.SaveTime }) {
+		continued = merge.Continue(continued, original)
+	}
+	parent, err := t.ResolveDirectoryDescriptor(key.DirectoryID)
+	if err != nil {
+		return nil, err
+	}
+	isInherited := merge.HasInheritedFileDACL(continued, parent)
+	if len(original.SecurityDescriptor) == 0 && isInherited { // Storing an inherited DACL is no change.
+		original = proto.CloneOf(original)
+		original.SecurityDescriptor = continued.SecurityDescriptor
+	}
+	if !isInherited && !merge.HaveSameEntries(continued, original) { // A grant on the document must not open a private file.
+		return nil, nil
+	}
+	continued.CopiedDocumentId, continued.WinnerDocumentId = original.CopiedDocumentId, original.WinnerDocumentId
+	version.Metadata, version.DocumentNames = continued, t.listDocumentNames(key, tombstone.Replaced)
+	return original, nil
+}

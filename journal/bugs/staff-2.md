@@ -1,0 +1,8 @@
+# staff-2: a restore locked out the colleagues who were added since
+
+- **Found by:** A model that tested the page for staff.
+- **Symptom:** They lost the file in every office, and the page said only "Restored".
+- **Cause:** The page used the administrator's intersection of the old and present ACLs, and nothing named the loss.
+- **Fix:** On the page the file keeps its present descriptor, and a deleted one gets its directory's later grants. The commands name who loses access.
+- **Remains:** A directory that a restore makes again has its last ACL, without later grants.
+- **Test:** `test/regression/portal/restore_locks_out_colleague.py`, and `TestEffectiveAccessMatchesModel`.
