@@ -5,5 +5,5 @@
 - **Cause:** Linux looks a name up before it makes it, and the old name existed for 30 days for any admitted client.
 - **Fix:** An alias records the files that each client had open at the rename. Its name answers a lookup only while one of them is open. A client that has found a directory by an old path can replace or remove only those files, their backups and its own later files (`vfs/old_path_use.go`).
 - **Cost:** Clients that look up each component cannot save by the old path once they have closed those files. After a lookup, the save of another file there fails.
-- **Remains:** While such a file is open, `mkdir -p` and a copy send an editor's requests: new files go to the renamed directory, and the open file itself is replaced.
+- **Remains:** While such a file is open, `mkdir -p` and a copy send an editor's requests: new files go to the renamed directory, and the open file itself is replaced. So an open that can change that file gives a notice, also for an editor.
 - **Tests:** `old_paths.txt`, `linux_client/linux_reused_directory_name_overwrites_archive.py`. One scenario now expects "not found" instead of "path not found" for the listing of an old name.

@@ -58,6 +58,9 @@ func followAlias(view *replica.View, alias *record.DirectoryAlias, client Client
 // restrictOldPath keeps an open that is no step of a file's save from reaching a renamed directory.
 func (v *Volume) restrictOldPath(view *replica.View, client Client, target *location, options OpenOptions) error {
 	mayChange := options.Create || options.IsForCreate || options.IsForRemoval || options.IsForSave
+	if target.isOldPath && target.followsLookup && mayChange && options.Stream == "" && v.isDocumentOfRename(client, target) {
+		v.reportMistakenOpen(client, *target)
+	}
 	isLookup := target.shown.Directory != nil && !mayChange && options.Stream == ""
 	switch {
 	case !target.isOldPath:

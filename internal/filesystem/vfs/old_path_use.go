@@ -13,7 +13,7 @@ import (
 
 // A program asks whether a directory exists before it makes one, and Linux and macOS ask the same before each save in it. So an
 // old name exists only for a client that still has a file open that it had open at the rename. A client that has been told
-// that a directory exists may take it for a new one, so it can replace no other file there.
+// that a directory exists may take it for a new one, so it can replace no other file there, and that one with a notice.
 
 // maxAliasOpenFileCount bounds DirectoryAlias.OpenFiles for each client.
 const maxAliasOpenFileCount = 256
@@ -89,11 +89,31 @@ func (v *Volume) answerLookup(client Client, target *location) {
 // mayReplaceAfterLookup reports whether the live file at target belongs to a save that client had begun under the old path.
 func (v *Volume) mayReplaceAfterLookup(client Client, target *location) bool {
 	version := target.shown.Version
-	isOwnChange := version.User == client.User && version.Site == v.config.Replica.Site() && version.SaveTime > target.alias.RenameTime
 	isDocumentOrBackup := func(document namespace.Key) bool {
 		return document == target.key || savestep.IsBackupRename(document, target.key)
 	}
-	return isOwnChange || namespace.IsDisposable(target.key.Name, version) || slices.ContainsFunc(listAliasOpenFiles(target.alias, client), isDocumentOrBackup)
+	return v.isChangedSinceRename(client, target) || namespace.IsDisposable(target.key.Name, version) || slices.ContainsFunc(listAliasOpenFiles(target.alias, client), isDocumentOrBackup)
+}
+
+func (v *Volume) isChangedSinceRename(client Client, target *location) bool {
+	version := target.shown.Version
+	return version.User == client.User && version.Site == v.config.Replica.Site() && version.SaveTime > target.alias.RenameTime
+}
+
+// isDocumentOfRename reports whether target is a file that client had open at the rename, and has not changed since.
+func (v *Volume) isDocumentOfRename(client Client, target *location) bool {
+	version := target.shown.Version
+	return namespace.IsLive(version) && !namespace.IsDisposable(target.key.Name, version) && !v.isChangedSinceRename(client, target) &&
+		slices.Contains(listAliasOpenFiles(target.alias, client), target.key)
+}
+
+// reportMistakenOpen makes a notice for the file at target. An editor's save and a copy into a new directory send the same requests.
+func (v *Volume) reportMistakenOpen(client Client, target location) {
+	replaced := replacement{client: client, directoryID: target.key.DirectoryID, version: target.shown.Version}
+	v.background.Go(func() error { // The caller has a view.
+		v.updateRecordsIn(replaced.directoryID, func(t *transaction) error { return t.applyDecision(decideCollision(replaced.version, true), replaced) })
+		return nil
+	})
 }
 
 // openFileIndex holds the open files beneath each directory, for one batch of remote changes.
