@@ -15,7 +15,6 @@ var unixUserDomain, unixGroupDomain = security.NewSID(22, 1), security.NewSID(22
 type accountLookup func(security.SID) remote.AccountKind
 
 func newAccountLookup(ctx context.Context, source remote.Endpoint) accountLookup {
-	source.Share = remote.PipeShare
 	var lookups sync.Map
 	return func(sid security.SID) remote.AccountKind {
 		switch domain, _ := sid.Split(); {
@@ -25,12 +24,8 @@ func newAccountLookup(ctx context.Context, source remote.Endpoint) accountLookup
 			return remote.AccountGroup
 		}
 		lookup, _ := lookups.LoadOrStore(sid, sync.OnceValue(func() remote.AccountKind {
-			share, err := remote.Connect(ctx, source)
-			if err != nil {
-				return remote.AccountUnknown
-			}
-			defer share.Close()
-			kind, _ := share.LookUpAccount(sid) // The caller reports an unknown kind where it matters.
+			// The caller reports an unknown kind where it matters.
+			kind, _ := queryPipes(ctx, source, func(pipes *remote.Share) (remote.AccountKind, error) { return pipes.LookUpAccount(sid) })
 			return kind
 		}))
 		return lookup.(func() remote.AccountKind)()

@@ -153,6 +153,9 @@ func (m *Migration) syncSource(ctx context.Context) error {
 	if err := m.withWorker(ctx, (*worker).inspectServer); err != nil {
 		return fmt.Errorf("open %s: %w", m.config.Source, err)
 	}
+	if err := checkSharePermissions(ctx, m.config.Source.Endpoint); err != nil {
+		m.reportProblem(findingSource, &item{parent: &directory{sourcePath: m.config.Source.Path}}, "%v", err)
+	}
 	if m.checksTraversal {
 		m.indexClosedDirectories(ctx, &item{parent: &directory{}})
 	}

@@ -61,6 +61,21 @@ func reconnect(ctx context.Context, share *remote.Share, endpoint remote.Endpoin
 	}
 }
 
+// queryPipes calls query with a new connection to the named pipes of server. It retries, because Samba starts and stops their services on demand.
+func queryPipes[T any](ctx context.Context, server remote.Endpoint, query func(pipes *remote.Share) (T, error)) (result T, err error) {
+	server.Share = remote.PipeShare
+	for attemptCount := 1; ; attemptCount++ {
+		var pipes *remote.Share
+		if pipes, err = remote.Connect(ctx, server); err == nil {
+			result, err = query(pipes)
+			pipes.Close()
+		}
+		if err == nil || attemptCount == maxAttemptCount || sleep(ctx, retryInterval) != nil {
+			return result, err
+		}
+	}
+}
+
 func sleep(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-ctx.Done():

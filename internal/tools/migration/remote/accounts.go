@@ -1,17 +1,13 @@
 package remote
 
 import (
-	"errors"
 	"fmt"
 
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/server/smb/wire"
 )
 
-// This file is a client of LsarLookupSids (MS-LSAT 3.1.4.11), over DCE/RPC (C706 12) with NDR 2.0.
-
-// PipeShare is the share of a server's named pipes.
-const PipeShare = "IPC$"
+// This file is a client of LsarLookupSids (MS-LSAT 3.1.4.11).
 
 // AccountKind says what a SID stands for.
 type AccountKind int
@@ -23,29 +19,16 @@ const (
 	AccountGroup
 )
 
-const (
-	packetRequest, packetResponse, packetBind, packetBindAcknowledgement = 0, 2, 11, 12
-	packetHeaderSize, maxPacketBytes, singleFragmentFlags                = 16, 4280, 3
-
-	// Each is a UUID and a version.
-	lookupInterface = "\x78\x57\x34\x12\x34\x12\xcd\xab\xef\x00\x01\x23\x45\x67\x89\xab\x00\x00\x00\x00"
-	transferSyntax  = "\x04\x5d\x88\x8a\xeb\x1c\xc9\x11\x9f\xe8\x08\x00\x2b\x10\x48\x60\x02\x00\x00\x00"
-)
-
-var errMalformedPacket = errors.New("malformed RPC reply")
+const lookupInterface = "\x78\x57\x34\x12\x34\x12\xcd\xab\xef\x00\x01\x23\x45\x67\x89\xab\x00\x00\x00\x00"
 
 // LookUpAccount asks the server whether sid is a user or a group. s must be a connection to PipeShare.
 func (s *Share) LookUpAccount(sid security.SID) (AccountKind, error) {
 	const openPolicy2, lookupSIDs, lookupNamesAccess, policyHandleSize, pointer = 44, 15, 0x800, 20, 0x20000
-	pipe, err := s.Open("lsarpc", OpenOptions{Access: security.FileGenericRead | security.FileGenericWrite})
+	pipe, err := s.openPipe("lsarpc", lookupInterface)
 	if err != nil {
 		return AccountUnknown, err
 	}
 	defer pipe.Close()
-	bind := appendFields(nil, []uint16{maxPacketBytes, maxPacketBytes}, []uint32{0, 1}, []uint16{0, 1}, []byte(lookupInterface+transferSyntax))
-	if _, err := pipe.exchangePackets(packetBind, packetBindAcknowledgement, bind); err != nil {
-		return AccountUnknown, err
-	}
 	// The parameters are no server name, empty object attributes and the access.
 	policy, err := pipe.callProcedure(openPolicy2, []uint32{0, 24, 0, 0, 0, 0, 0, lookupNamesAccess})
 	if err != nil {
@@ -62,42 +45,10 @@ func (s *Share) LookUpAccount(sid security.SID) (AccountKind, error) {
 	return parseAccountKind(output)
 }
 
-func (f *File) callProcedure(operation uint16, parameters ...any) (output []byte, err error) {
-	const callHeaderSize = 8
-	input := appendFields(nil, parameters...)
-	body, err := f.exchangePackets(packetRequest, packetResponse, appendFields(nil, uint32(len(input)), []uint16{0, operation}, input))
-	if err != nil {
-		return nil, err
-	}
-	return body[callHeaderSize:], nil
-}
-
-// exchangePackets returns the body of the reply, which has at least 8 bytes.
-func (f *File) exchangePackets(requestType, replyType uint8, body []byte) ([]byte, error) {
-	const littleEndian = 0x10
-	packet := appendFields(nil, []uint8{5, 0, requestType, singleFragmentFlags}, []uint32{littleEndian, uint32(packetHeaderSize + len(body)), 1}, body)
-	if err := f.Write(packet, 0); err != nil {
-		return nil, err
-	}
-	reply, err := f.Read(0, maxPacketBytes)
-	if err != nil {
-		return nil, err
-	}
-	if len(reply) < packetHeaderSize+8 || reply[2] != replyType || reply[3]&singleFragmentFlags != singleFragmentFlags || reply[4] != littleEndian {
-		return nil, errMalformedPacket
-	}
-	return reply[packetHeaderSize:], nil
-}
-
 // parseAccountKind skips the referenced domains in the output of LsarLookupSids, and decodes the SID_NAME_USE of the first name.
 func parseAccountKind(output []byte) (AccountKind, error) {
-	offset := 0
-	readWord := func() int {
-		if offset = wire.Align(offset, 4) + 4; offset > len(output) {
-			return 0
-		}
-		return int(wire.Uint32(output, offset-4))
-	}
+	reader := &outputReader{output: output}
+	readWord := reader.readWord
 	if hasDomains := readWord() != 0; hasDomains {
 		_, hasArray, _ := readWord(), readWord() != 0, readWord()
 		var referents [][2]bool // Whether each domain has a name and a SID.
@@ -109,12 +60,10 @@ func parseAccountKind(output []byte) (AccountKind, error) {
 		}
 		for _, referent := range referents {
 			if referent[0] {
-				_, _, characterCount := readWord(), readWord(), readWord()
-				offset += 2 * characterCount
+				reader.skipString()
 			}
 			if referent[1] {
-				subAuthorityCount := readWord()
-				offset += 8 + 4*subAuthorityCount
+				reader.readBytes(8 + 4*readWord())
 			}
 		}
 	}
