@@ -60,6 +60,8 @@ func (g *gateway) reclaimHandle(recovered vfs.RecoveredHandle) string {
 var uninterruptedScripts = map[string]string{
 	"new file": "A open h new.dwg create; A write-at h 0 abc; A write-at h 3 def; A read-handle h => abcdef; A close h; " +
 		"tree => new.dwg=abcdef, plan.dwg=0123456789",
+	"flushed new file": "A open h new.dwg create; A write-at h 0 abc; A flush h; A.bob read new.dwg => abc; A write-at h 3 def; A flush h; A close h; " +
+		"tree => new.dwg=abcdef, plan.dwg=0123456789",
 	"empty new file": "A open h new.dwg create; A exists new.dwg => true; A close h; tree => new.dwg=, plan.dwg=0123456789",
 	"overwrite":      "A open h plan.dwg truncate; A write-at h 0 abc; A.bob read plan.dwg => 0123456789; A write-at h 3 def; A close h; tree => plan.dwg=abcdef",
 	"update with flushes": "A open h plan.dwg write; A write-at h 1 a; A flush h; A write-at h 3 b; wait 10s; A flush h; A write-at h 10 c; " +

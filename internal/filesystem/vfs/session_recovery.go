@@ -45,6 +45,9 @@ func (v *Volume) reopenFile(recovered *recoveredFile) (isReopened bool) {
 	if err == nil {
 		err = r.resumeBranches(resumable)
 	}
+	if err == nil {
+		err = r.checkRecreations()
+	}
 	r.endAbandonedSessions()
 	if err == nil {
 		err = r.checkNewFiles()
@@ -413,12 +416,31 @@ func (r *reopening) endAbandonedSessions() {
 	}
 }
 
+// checkRecreations fails if only abandoned sessions have written the data of a file that replaces a deleted one. Recovery
+// then undoes that delete.
+func (r *reopening) checkRecreations() error {
+	r.node.mu.Lock()
+	defer r.node.mu.Unlock()
+	for _, b := range r.branches {
+		isResumedWriter := func(s *session) bool { return s.isDirty() && s.handleCount > 1 }
+		if isUsed := b.referenceCount > 1; isUsed && r.findDeleteIndex(b) >= 0 && b.hasWriter("") && b.findSession("", isResumedWriter) == nil {
+			return errors.New("the handle that was recreating the file is lost")
+		}
+	}
+	return nil
+}
+
+// findDeleteIndex returns the index in Volume.loadedDeletes of the delete that preceded b, or -1.
+func (r *reopening) findDeleteIndex(b *branch) int {
+	return slices.IndexFunc(r.volume.loadedDeletes, func(deleted *record.Draft) bool { return b.isNew && deleted.Id == b.metadata.FileId })
+}
+
 // checkNewFiles fails if a handle is open on a file that nobody creates any more.
 func (r *reopening) checkNewFiles() error {
 	r.node.mu.Lock()
 	defer r.node.mu.Unlock()
 	for _, b := range r.branches {
-		if isUsed := b.referenceCount > 1; isUsed && b.isNew && (!b.isDirty() || b.flushed != nil && !b.hasWriter("")) {
+		if isUsed := b.referenceCount > 1; isUsed && b.isNew && !b.isDirty() {
 			return errors.New("the handle that was creating the file is lost")
 		}
 	}
@@ -492,8 +514,7 @@ func (r *reopening) adoptRecords(reopened []*recoveredHandle) {
 // adoptDrafts takes the delete that preceded b, and its draft, from those that recovery undoes and publishes. It needs node.mu.
 func (r *reopening) adoptDrafts(b *branch) {
 	v := r.volume
-	isPredecessor := func(deleted *record.Draft) bool { return b.isNew && deleted.Id == b.metadata.FileId }
-	if index := slices.IndexFunc(v.loadedDeletes, isPredecessor); index >= 0 {
+	if index := r.findDeleteIndex(b); index >= 0 {
 		b.deleted = v.loadedDeletes[index]
 		v.loadedDeletes = slices.Delete(v.loadedDeletes, index, index+1)
 	}
