@@ -219,7 +219,7 @@ var mutations = map[string]mutation{
 		{"filesystem/openfile/publication.go", "return s.IsExcluded || ", "return "},
 	}},
 	"a byte-range lock hides an update": {"hidden update", []edit{
-		{"filesystem/vfs/exclusion.go", "return e.isShareMode || overlaps || isByHolder && e.isActive(now)", "return e.isShareMode || false && overlaps"},
+		{"filesystem/vfs/exclusion.go", "e.isShareMode || overlaps || isByHolder && e.isActive(now)", "e.isShareMode || false && overlaps"},
 	}},
 	"an idle writer's update is shown": {"flushed contents", []edit{
 		{"filesystem/vfs/exclusion.go", "return now.Sub(e.useTime).Abs() < openfile.HiddenTimeout", "return true"},
