@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sitefs/internal/filesystem/security"
 	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/server/smb/wire"
 	"sitefs/testbed/statefields"
@@ -47,6 +48,27 @@ func TestRefusedLockIsNoReplayAfterRestart(t *testing.T) {
 			bob.open("plan.dwg", forReconnecting(holder))
 			poller = alice.open("plan.dwg", forReconnecting(poller))
 			requireLockStatus(refusedCount+1, lockExclusive|lockFailImmediately, wire.StatusLockNotGranted)
+		})
+	}
+}
+
+func TestPendingDeleteOfUnflushedStreamOutlivesRestarts(t *testing.T) {
+	for restartCount := range 3 {
+		runWithRestarts(t, func(t *testing.T, alice, bob *testClient, restart func()) {
+			writer := alice.open("plan.dwg:tag", forOverwriting.asDurable())
+			writer.write("w")
+			options := forReading.asDurable()
+			options.access |= security.Delete
+			deleter := bob.open("plan.dwg:tag", options)
+			deleter.markDeleted()
+			for range restartCount {
+				restart()
+				writer, deleter = alice.open("plan.dwg:tag", forReconnecting(writer)), bob.open("plan.dwg:tag", forReconnecting(deleter))
+			}
+			writer.close()
+			deleter.close()
+			t.Log(restartCount, "restarts")
+			bob.requireOpenStatus("plan.dwg:tag", forReading, wire.StatusObjectNameNotFound)
 		})
 	}
 }
