@@ -82,7 +82,8 @@ func (d directoryDisk) Identify(name string) (identity FileIdentity, err error) 
 	// No program can set a birth or change time, whereas a restored file often gets the inode number of the deleted one.
 	if status.Mask&unix.STATX_BTIME != 0 && status.Btime.Sec != 0 {
 		identity.BirthTime, identity.ModificationTime = convertToNanoseconds(status.Btime), convertToNanoseconds(status.Mtime)
-		changeTime := convertToNanoseconds(status.Ctime)
+		identity.ChangeTime = convertToNanoseconds(status.Ctime)
+		changeTime := identity.ChangeTime
 		if status.Size == 0 && status.Blocks*512 >= identityReserveBytes {
 			changeTime = 0
 		}

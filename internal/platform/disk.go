@@ -30,8 +30,8 @@ type Disk interface {
 type FileIdentity struct {
 	// FileID differs in a copy of the file and after a write or truncation, but not in a block-level image of its disk.
 	FileID string
-	// BirthTime and ModificationTime are Unix nanoseconds. A program can set only the latter.
-	BirthTime, ModificationTime int64
+	// The times are Unix nanoseconds. A program can set only ModificationTime.
+	BirthTime, ChangeTime, ModificationTime int64
 	// BootID changes when the file system loses its page cache: at a reboot, and where that can be told, at a remount.
 	BootID string
 }

@@ -17,8 +17,15 @@ const (
 	takeoverTimeout = 1700 * time.Millisecond
 	// storeTimeout is the silence of the store after which a member that needs no permission goes on without it.
 	storeTimeout = 2 * time.Second
-	// uncertaintyTimeout is the silence of both the peer and the store after which a standby must assume that
-	// the primary has gone on alone without recording it.
+	// A standby distrusts its copy once its primary is silent for takeoverTimeout and the store for storeTimeout. It may
+	// not use the store until takeoverTimeout, so a primary that cannot record that it is alone waits for aloneTimeout.
+	// After noticedOutageTimeout the standby's own polls have failed for storeTimeout. The margin covers the two
+	// members' heartbeats and decisions.
+	aloneMargin          = 4 * heartbeatInterval
+	aloneTimeout         = takeoverTimeout + storeTimeout + aloneMargin
+	noticedOutageTimeout = slowPollInterval + storeTimeout + aloneMargin
+	// uncertaintyTimeout is the silence of both the peer and the store after which any member distrusts its copy, even
+	// if the peer's process has ended.
 	uncertaintyTimeout = 5 * time.Second
 	// restartTimeout is how long a member that was not running leaves its peer to update the record.
 	restartTimeout = 10 * time.Second
@@ -122,6 +129,8 @@ type facts struct {
 	claimID uint64
 	// synchronousSessionNumber is that of the primary's session if its standby has a whole copy, and otherwise 0.
 	synchronousSessionNumber uint64
+	// hasPeerOutlastedSession says that the peer has confirmed a heartbeat that was sent after that number became 0.
+	hasPeerOutlastedSession bool
 	// diskStall is for how long the primary's disk has been in a sync that the standby's has finished.
 	diskStall     time.Duration
 	hasSyncFailed bool
@@ -313,13 +322,30 @@ func decideWithoutStandby(f facts) action {
 		return actionNone
 	case !f.hasMetPeer: // The standby may have taken over during a pause.
 		return actionAbort
+	case f.mayStandbyTrustCopy():
+		return actionNone
 	}
 	return actionServeAlone // P5. If the standby reaches the store, both serve.
 }
 
+// mayStandbyTrustCopy reports whether the silent standby of a primary would take over if their common outage ended now.
+func (f facts) mayStandbyTrustCopy() bool {
+	timeout := aloneTimeout
+	if f.storeSilence >= noticedOutageTimeout {
+		timeout = takeoverTimeout + aloneMargin
+	}
+	isConnected := f.peer != nil && f.hasPeerOutlastedSession // It hears that the primary is alone.
+	return !isConnected && !f.hasPeerExited && f.peerSilence < timeout
+}
+
+// mayPrimaryBeAlone reports whether the silent primary of a former standby may soon serve alone without recording it.
+func (f facts) mayPrimaryBeAlone() bool {
+	return f.self.Copy.IsContinuous && !f.hasPeerExited && f.peerSilence >= takeoverTimeout && f.storeSilence >= storeTimeout
+}
+
 func decideWhileWaiting(f facts) action {
 	own := f.self.Copy
-	hasLostBoth := min(f.peerSilence, f.storeSilence) >= uncertaintyTimeout
+	hasLostBoth := min(f.peerSilence, f.storeSilence) >= uncertaintyTimeout || f.mayPrimaryBeAlone()
 	switch {
 	case own.Standing != standingStale && f.isSuperseded(), own.Standing == standingCurrent && f.hasPeerLeftCopy():
 		return actionMarkStale
@@ -371,6 +397,8 @@ func decidePermission(f facts) permission {
 	switch {
 	case f.peerSilence < takeoverTimeout:
 		return permissionNone
+	case !f.isForced && f.mayRestoredCopyLackSaves():
+		return permissionNone
 	case f.isForced, own.Standing == standingSole && !isOldImage:
 		return permissionUnconditional
 	case f.hasNamesake: // The record may name that machine.
@@ -389,6 +417,14 @@ func decidePermission(f facts) permission {
 		return permissionIfRecorded
 	}
 	return permissionNone
+}
+
+// mayRestoredCopyLackSaves reports whether this member was restored from a backup, and its standby may have later saves.
+// A backup from the recorded session has that session's number.
+func (f facts) mayRestoredCopyLackSaves() bool {
+	own := f.self.Copy
+	hadStandby := f.isRecordedPrimary() && f.record.SessionNumber != 0 && own.Standing != standingSole
+	return f.self.HasCopyMarker && !own.IsContinuous && (f.record == nil || hadStandby)
 }
 
 func decidePermissionWithPeer(f facts) permission {
@@ -410,7 +446,7 @@ func needsRecovery(f facts) bool {
 		return false
 	case f.peer != nil:
 		return f.getPeerRole() == RolePrimary && !history(f.peer.Copy.History).containsCopy(own)
-	case f.recordAge < restartTimeout:
+	case f.recordAge < restartTimeout, f.mayRestoredCopyLackSaves(): // A recovery's timeline could outrank the standby's.
 		return false
 	}
 	isMissingFromSuccessor := f.isSuperseded() && !history(f.record.History).containsCopy(own)

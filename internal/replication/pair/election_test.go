@@ -63,10 +63,12 @@ func viewFromStandby(f *facts) {
 	f.self, f.peer = f.peer, f.self
 	f.self.Role, f.lastPeer = string(RoleWaiting), f.peer
 }
-func restart(f *facts)    { f.hasMetPeer, f.hasMissedPeer, f.self.Copy.IsContinuous = false, true, false }
-func forgetPeer(f *facts) { f.hasMetPeer = false }
-func force(f *facts)      { f.isForced = true }
-func leave(f *facts)      { f.self.IsLeaving = true }
+func restart(f *facts)       { f.hasMetPeer, f.hasMissedPeer, f.self.Copy.IsContinuous = false, true, false }
+func forgetPeer(f *facts)    { f.hasMetPeer = false }
+func exitPeer(f *facts)      { f.hasPeerExited = true }
+func restoreBackup(f *facts) { f.self.HasCopyMarker = true }
+func force(f *facts)         { f.isForced = true }
+func leave(f *facts)         { f.self.IsLeaving = true }
 
 func TestDecideAction(t *testing.T) {
 	peerDown, storeDown := losePeer(takeoverTimeout), loseStore(storeTimeout)
@@ -81,7 +83,9 @@ func TestDecideAction(t *testing.T) {
 		{"standby is lost and no longer recorded", actionServeAlone, []change{peerDown, setRecord(firstHistory, 0)}},
 		{"a put that names the standby may still arrive", actionNone, []change{peerDown, setRecord(firstHistory, 0), func(f *facts) { f.isRecordSettled = false }}},
 		{"standby has left the session", actionServeAlone, []change{func(f *facts) { f.synchronousSessionNumber, f.peer.Copy.Standing = 0, standingStale }}},
-		{"primary loses peer and store", actionServeAlone, []change{peerDown, storeDown}},
+		{"primary loses peer and store", actionServeAlone, []change{losePeer(aloneTimeout), storeDown}},
+		{"the same while the standby may trust its copy", actionNone, []change{peerDown, storeDown}},
+		{"the same once the standby has exited", actionServeAlone, []change{peerDown, storeDown, exitPeer}},
 		{"the same after a pause", actionAbort, []change{peerDown, storeDown, forgetPeer}},
 		{"record names a successor", actionAbort, []change{peerDown, setRecord(secondHistory, 0)}},
 		{"peer announces that it has taken over", actionAbort, []change{storeDown, setPeerRole(RolePrimary), func(f *facts) { f.peer.Copy.History = secondHistory }}},
@@ -107,6 +111,10 @@ func TestDecideAction(t *testing.T) {
 		{"the same, and the record stays", actionClaim, []change{viewFromStandby, peerDown, forgetPeer, setRecordAge(restartTimeout)}},
 		{"standby has restarted", actionRecover, []change{viewFromStandby, peerDown, restart, setRecordAge(restartTimeout)}},
 		{"primary has restarted", actionClaim, []change{setRole(RoleWaiting), peerDown, restart, setRecordAge(restartTimeout)}},
+		{"the same from a backup", actionNone, []change{setRole(RoleWaiting), peerDown, restart, setRecordAge(restartTimeout), restoreBackup}},
+		{"the same, forced", actionClaim, []change{setRole(RoleWaiting), peerDown, restart, restoreBackup, force}},
+		{"backup of a sole primary", actionClaim, []change{setRole(RoleWaiting), setStanding(standingSole), peerDown, restart, restoreBackup, setRecord(firstHistory, 0)}},
+		{"the same in an outage", actionNone, []change{setRole(RoleWaiting), setStanding(standingSole), peerDown, restart, restoreBackup, func(f *facts) { f.record = nil }}},
 		{"recorded primary has handed over in an outage, and restarted", actionNone, []change{setRole(RoleWaiting), peerDown, restart, setRecord(firstHistory, 0), func(f *facts) {
 			f.self.Copy.History = secondHistory
 		}}},
@@ -135,7 +143,8 @@ func TestDecideAction(t *testing.T) {
 			f.lastPeer = &pairpb.Announcement{Role: string(RolePrimary)}
 		}}},
 		{"claim has lost", actionWithdraw, []change{viewFromStandby, setRole(RoleCandidate), peerDown, setRecord(firstHistory, 0)}},
-		{"claim needs the store", actionClaim, []change{viewFromStandby, setRole(RoleCandidate), peerDown, storeDown}},
+		{"claim needs the store", actionClaim, []change{viewFromStandby, setRole(RoleCandidate), peerDown, storeDown, exitPeer}},
+		{"the primary may go on alone meanwhile", actionMarkUncertain, []change{viewFromStandby, setRole(RoleCandidate), peerDown, storeDown}},
 		{"handover does not", actionServe, []change{viewFromStandby, setRole(RoleCandidate), setPeerRole(RoleWaiting), storeDown}},
 
 		{"restarted primary yields to its standby", actionNone, []change{setRole(RoleWaiting), setPeerRole(RoleWaiting)}},

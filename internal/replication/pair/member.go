@@ -20,6 +20,7 @@ import (
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/pair/pairpb"
 	"sitefs/internal/server/site"
+	"sitefs/internal/storage/continuity"
 	"sitefs/internal/storage/kv"
 	"sitefs/internal/storage/objectstore"
 )
@@ -98,6 +99,8 @@ type Member struct {
 	handoverRequestCount, forceRequestCount int
 	takeoverCount                           int64
 	termCount                               int
+	// hasCopyMarker is the last result of continuity.HasCopyMarker.
+	hasCopyMarker bool
 	// areFilesMerged says that a primary has merged mergedRootFiles since this member's last term.
 	areFilesMerged         bool
 	storeAccess, diskSpace healthTracker
@@ -119,6 +122,10 @@ func Open(config Config) (_ *Member, err error) {
 	}
 	if err == nil && len(m.state.Copy.History) > 0 && !m.state.Copy.IsIndexBehind {
 		m.state.Copy.IsIndexBehind, err = site.IsIndexLost(config.Site)
+	}
+	if err == nil {
+		m.state.IdentityFileId, err = continuity.DetectCopy(config.Disk, m.state.IdentityFileId)
+		m.hasCopyMarker = continuity.HasCopyMarker(config.Disk)
 	}
 	if err == nil { // A killed process may have left the file unsynced.
 		err = writeState(config.Disk, m.state)
@@ -176,6 +183,7 @@ func (m *Member) runElection(ctx context.Context) {
 		if departedID := findDepartedDiskID(f); f.peer != nil && departedID != m.getState().DepartedDiskId {
 			_ = m.changeState(func(state *pairpb.MemberState) { state.DepartedDiskId = departedID }) // An error ends Run.
 		}
+		m.synchronizeCopyMarker(f)
 		if next == actionNone && Role(f.self.Role) == RolePrimary {
 			m.maintainTerm(f)
 		}
@@ -271,6 +279,12 @@ func (m *Member) gatherFacts() facts {
 		f.isStopping = a.ctx.Err() != nil
 		f.hasResigned = a.isAborted || a.isClosed
 		f.synchronousSessionNumber = a.getSynchronousSessionNumber()
+		if f.synchronousSessionNumber != 0 {
+			a.sessionLossTime = 0
+		} else if a.sessionLossTime == 0 {
+			a.sessionLossTime = now
+		}
+		f.hasPeerOutlastedSession = a.sessionLossTime != 0 && m.peer.confirmedAt > a.sessionLossTime
 	}
 	if m.role == RolePrimary {
 		f.diskStall, f.hasSyncFailed = m.activity.mirror.getDiskHealth(m.runtime.Now())

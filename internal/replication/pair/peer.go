@@ -51,7 +51,7 @@ func (m *Member) getAnnouncement() *pairpb.Announcement {
 		VolumeId: m.config.Site.Feed.VolumeID, Site: m.config.Site.Name, Member: m.config.Member, DiskId: m.state.DiskId,
 		SupportedFormatVersion: namespace.FormatVersion, Role: string(m.role), Copy: m.state.Copy,
 		IsLeaving: m.isLeaving, RequestsHandover: m.handoverRequestCount > 0, AcceptsMerge: true, LinksOldFiles: true, RecordsEndedSessions: true, HasUnmergedFiles: m.hasUnmergedFiles(),
-		StoreAccess: m.storeAccess.getStableHealth(m.getTime()), DiskSpace: m.diskSpace.getStableHealth(m.getTime()),
+		StoreAccess: m.storeAccess.getStableHealth(m.getTime()), DiskSpace: m.diskSpace.getStableHealth(m.getTime()), HasCopyMarker: m.hasCopyMarker,
 	}
 	if m.role == RolePrimary {
 		announcement.UnprotectedReason = m.explainUnprotectedPrimary()

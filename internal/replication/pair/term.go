@@ -56,6 +56,8 @@ type activity struct {
 	acceptsMerges                    bool
 	storedChangeID                   uint64
 	mergeRequests                    []mergeRequest
+	// sessionLossTime is since when the member has had no synchronous session, or 0 while it has one.
+	sessionLossTime time.Duration
 	// protectedSessionNumber is that of the last session in which the office has been protected.
 	protectedSessionNumber uint64
 }
@@ -156,7 +158,7 @@ func (m *Member) startTerm(f facts) error {
 	config.Journal.Disk = mirroredDisk{disk, a.mirror}
 	config.Cache.Disk = config.Journal.Disk
 	config.Cache.Observer = a.itemSender
-	config.Membership.IsCurrent = hasFollowedPrimary(f)
+	config.Membership.IsCurrent = hasFollowedPrimary(f) && !f.self.HasCopyMarker
 	claimFacts := f
 	claimFacts.isForced = f.isForced || m.claim.isForced
 	config.Membership.Provenance, config.Membership.WaitForStandby = classifyProvenance(claimFacts), a.mirror.waitForStandby
@@ -211,6 +213,7 @@ func (m *Member) startTerm(f facts) error {
 
 func (m *Member) enableSessions(a *activity, opened *site.Site) error {
 	a.mirror.feedPosition = opened.Index.Position()
+	m.refreshCopyMarker() // The site may have created it.
 	var inherited *record.Change
 	state := m.getState()
 	if state.MayLackPeerState {

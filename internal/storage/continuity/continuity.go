@@ -84,12 +84,12 @@ func Open(config Config) (*Tracker, error) {
 		if t.isContinuous = evidence.provesContinuity(); t.isContinuous {
 			run.Epoch = previous.Epoch
 		} else if evidence.isCopy && config.Provenance == ProvenanceOwn {
-			if err := t.createCopyMarker(); err != nil {
-				return nil, fmt.Errorf("mark the state directory as a copy: %w", err)
+			if err := CreateCopyMarker(config.Disk); err != nil {
+				return nil, err
 			}
 		}
 	}
-	identity := t.createRunFile(run.Id)
+	identity := createIdentityFile(config.Disk, getRunPath(run.Id))
 	run.FileId, run.BootId = identity.FileID, identity.BootID
 	t.run = run
 	t.epoch.Store(run.Epoch)
@@ -124,17 +124,16 @@ func (t *Tracker) gatherEvidence(previous *record.Run) evidence {
 
 func getRunPath(id uint64) string { return fmt.Sprintf("%s/%016x", RunDirectory, id) }
 
-// createRunFile returns the zero identity after an error, which leaves the next process without proof.
-func (t *Tracker) createRunFile(id uint64) (identity platform.FileIdentity) {
-	disk := t.config.Disk
-	if disk.MkdirAll(RunDirectory) != nil {
+// createIdentityFile returns the zero identity after an error, which leaves the next process without proof.
+func createIdentityFile(disk platform.Disk, name string) (identity platform.FileIdentity) {
+	if disk.MkdirAll(path.Dir(name)) != nil {
 		return identity
 	}
-	if file, err := disk.Create(getRunPath(id)); err != nil || file.Close() != nil {
+	if file, err := disk.Create(name); err != nil || file.Close() != nil {
 		return identity
 	}
-	if disk.StabilizeIdentity(getRunPath(id)); disk.SyncDirectory(RunDirectory) == nil {
-		identity, _ = disk.Identify(getRunPath(id))
+	if disk.StabilizeIdentity(name); disk.SyncDirectory(path.Dir(name)) == nil {
+		identity, _ = disk.Identify(name)
 	}
 	return identity
 }

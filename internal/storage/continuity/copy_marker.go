@@ -1,6 +1,11 @@
 package continuity
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+
+	"sitefs/internal/platform"
+)
 
 // CopyMarkerName is a file that Open creates if the disk is a file-level copy of the one that the previous run used.
 // Clients may have seen later versions on the original, so the site must catch up before it serves them. The marker
@@ -12,26 +17,55 @@ The gateway serves no client until it has caught up with the bucket, and then de
 If the copy is current, or old versions are acceptable, delete this file to serve at once.
 `
 
-func (t *Tracker) createCopyMarker() error {
-	file, err := t.config.Disk.Create(CopyMarkerName)
-	if err != nil {
-		return err
+// identityFileName is an empty file that tells a pair's member from a copy. A standby's journal names no run file of its own.
+const identityFileName = "disk-identity"
+
+// DetectCopy creates the copy marker if the identity of disk is no longer previousFileID, which is empty at the first
+// call. The caller stores fileID for the next one.
+func DetectCopy(disk platform.Disk, previousFileID string) (fileID string, err error) {
+	identity, _ := disk.Identify(identityFileName) // Without an identity there is no evidence.
+	if identity.FileID != "" && previousFileID != "" {
+		if identity.FileID == previousFileID {
+			return previousFileID, nil
+		}
+		if err := CreateCopyMarker(disk); err != nil {
+			return "", err
+		}
 	}
-	_, _ = file.WriteAt([]byte(copyMarkerText), 0) // Only the name matters.
-	return errors.Join(file.Close(), t.config.Disk.SyncDirectory("."))
+	_ = disk.Remove(identityFileName) // DetectPartialRestore needs a birth time after the restore.
+	return createIdentityFile(disk, identityFileName).FileID, nil
 }
 
-// HasCopyMarker reports whether the disk has the file CopyMarkerName.
-func (t *Tracker) HasCopyMarker() bool {
-	_, err := t.config.Disk.Identify(CopyMarkerName)
+// CreateCopyMarker durably creates the file CopyMarkerName.
+func CreateCopyMarker(disk platform.Disk) error {
+	file, err := disk.Create(CopyMarkerName)
+	if err == nil {
+		_, _ = file.WriteAt([]byte(copyMarkerText), 0) // Only the name matters.
+		err = errors.Join(file.Close(), disk.SyncDirectory("."))
+	}
+	if err != nil {
+		return fmt.Errorf("mark the state directory as a copy: %w", err)
+	}
+	return nil
+}
+
+// HasCopyMarker reports whether disk has the file CopyMarkerName.
+func HasCopyMarker(disk platform.Disk) bool {
+	_, err := disk.Identify(CopyMarkerName)
 	return err == nil
 }
 
 // RemoveCopyMarker follows the site's catch-up.
-func (t *Tracker) RemoveCopyMarker() error {
-	if !t.HasCopyMarker() {
+func RemoveCopyMarker(disk platform.Disk) error {
+	if !HasCopyMarker(disk) {
 		return nil
 	}
-	_ = t.config.Disk.Remove(CopyMarkerName) // An administrator may have been faster.
-	return t.config.Disk.SyncDirectory(".")
+	_ = disk.Remove(CopyMarkerName) // An administrator may have been faster.
+	return disk.SyncDirectory(".")
 }
+
+// HasCopyMarker is the function of that name for the tracker's disk.
+func (t *Tracker) HasCopyMarker() bool { return HasCopyMarker(t.config.Disk) }
+
+// RemoveCopyMarker is the function of that name for the tracker's disk.
+func (t *Tracker) RemoveCopyMarker() error { return RemoveCopyMarker(t.config.Disk) }

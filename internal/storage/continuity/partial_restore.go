@@ -13,7 +13,7 @@ import (
 // run's file as it is. Call it before anything writes to statePaths.
 func DetectPartialRestore(disk platform.Disk, statePaths ...string) error {
 	restoreTime := findLastRestoreTime(disk, statePaths)
-	for _, runPath := range listPaths(disk, RunDirectory) {
+	for _, runPath := range append(listPaths(disk, RunDirectory), identityFileName) {
 		if run, err := disk.Identify(runPath); err != nil || run.BirthTime >= restoreTime {
 			continue
 		}
@@ -29,10 +29,11 @@ func DetectPartialRestore(disk platform.Disk, statePaths ...string) error {
 }
 
 // findLastRestoreTime returns the latest birth time of a file whose content is older than the file itself, or 0.
+// A write after a backward step of the clock gives such a modification time too, but an equal change time.
 func findLastRestoreTime(disk platform.Disk, statePaths []string) (restoreTime int64) {
 	for _, statePath := range statePaths {
 		for _, filePath := range append(listPaths(disk, statePath), statePath) {
-			if file, err := disk.Identify(filePath); err == nil && file.ModificationTime < file.BirthTime {
+			if file, err := disk.Identify(filePath); err == nil && file.ModificationTime < file.BirthTime && file.ChangeTime >= file.BirthTime {
 				restoreTime = max(restoreTime, file.BirthTime)
 			}
 		}

@@ -49,3 +49,19 @@ func TestBackupThatIsRestoredOverItsDirectoryIsACopy(t *testing.T) {
 		})
 	}
 }
+
+// timedDisk gives every file the times of identity.
+type timedDisk struct {
+	platform.Disk
+	identity platform.FileIdentity
+}
+
+func (d timedDisk) List(string) ([]string, error)                  { return []string{"segment"}, nil }
+func (d timedDisk) Identify(string) (platform.FileIdentity, error) { return d.identity, nil }
+
+func TestBackwardClockStepIsNoRestore(t *testing.T) {
+	written := platform.FileIdentity{BirthTime: 600, ChangeTime: 10, ModificationTime: 10}
+	restored := platform.FileIdentity{BirthTime: 600, ChangeTime: 600, ModificationTime: 10}
+	require.Zero(t, findLastRestoreTime(timedDisk{identity: written}, []string{"journal"}))
+	require.EqualValues(t, 600, findLastRestoreTime(timedDisk{identity: restored}, []string{"journal"}))
+}

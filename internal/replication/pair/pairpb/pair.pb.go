@@ -580,8 +580,10 @@ type MemberState struct {
 	// Both are 0 while a standby is required, and until there has been one. A recovery sets only alone_position.
 	AloneTime     int64  `protobuf:"varint,21,opt,name=alone_time,json=aloneTime,proto3" json:"alone_time,omitempty"`
 	AlonePosition uint64 `protobuf:"varint,22,opt,name=alone_position,json=alonePosition,proto3" json:"alone_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The identity of the file disk-identity, which differs in a copy of the state directory, or empty.
+	IdentityFileId string `protobuf:"bytes,23,opt,name=identity_file_id,json=identityFileId,proto3" json:"identity_file_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
@@ -675,6 +677,13 @@ func (x *MemberState) GetAlonePosition() uint64 {
 		return x.AlonePosition
 	}
 	return 0
+}
+
+func (x *MemberState) GetIdentityFileId() string {
+	if x != nil {
+		return x.IdentityFileId
+	}
+	return ""
 }
 
 // Record is the object pairs/<site>.
@@ -787,6 +796,8 @@ type Announcement struct {
 	StoredChangeId uint64 `protobuf:"varint,17,opt,name=stored_change_id,json=storedChangeId,proto3" json:"stored_change_id,omitempty"`
 	// The release knows the kinds from KIND_HASH_OLD_FILE to KIND_COPY_OLD_CHUNK.
 	LinksOldFiles bool `protobuf:"varint,30,opt,name=links_old_files,json=linksOldFiles,proto3" json:"links_old_files,omitempty"`
+	// The member has the file restored-copy.
+	HasCopyMarker bool `protobuf:"varint,31,opt,name=has_copy_marker,json=hasCopyMarker,proto3" json:"has_copy_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +954,13 @@ func (x *Announcement) GetStoredChangeId() uint64 {
 func (x *Announcement) GetLinksOldFiles() bool {
 	if x != nil {
 		return x.LinksOldFiles
+	}
+	return false
+}
+
+func (x *Announcement) GetHasCopyMarker() bool {
+	if x != nil {
+		return x.HasCopyMarker
 	}
 	return false
 }
@@ -1289,7 +1307,7 @@ const file_pair_proto_rawDesc = "" +
 	"\x13last_served_session\x18\n" +
 	" \x01(\v2\x14.sitefs.pair.SessionR\x11lastServedSession\x12$\n" +
 	"\x0enext_record_id\x18\a \x01(\x04R\fnextRecordId\x12#\n" +
-	"\ris_continuous\x18\b \x01(\bR\fisContinuous\"\xde\x02\n" +
+	"\ris_continuous\x18\b \x01(\bR\fisContinuous\"\x88\x03\n" +
 	"\vMemberState\x12.\n" +
 	"\x13uses_alternate_slot\x18\x01 \x01(\bR\x11usesAlternateSlot\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\tR\x06diskId\x12%\n" +
@@ -1301,13 +1319,14 @@ const file_pair_proto_rawDesc = "" +
 	"split_time\x18\x14 \x01(\x03R\tsplitTime\x12\x1d\n" +
 	"\n" +
 	"alone_time\x18\x15 \x01(\x03R\taloneTime\x12%\n" +
-	"\x0ealone_position\x18\x16 \x01(\x04R\ralonePosition\"\xd6\x01\n" +
+	"\x0ealone_position\x18\x16 \x01(\x04R\ralonePosition\x12(\n" +
+	"\x10identity_file_id\x18\x17 \x01(\tR\x0eidentityFileId\"\xd6\x01\n" +
 	"\x06Record\x12/\n" +
 	"\ahistory\x18\x01 \x03(\v2\x15.sitefs.pair.TimelineR\ahistory\x12%\n" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x120\n" +
 	"\x14ended_session_number\x18\x04 \x01(\x04R\x12endedSessionNumber\x12,\n" +
-	"\x12is_claim_withdrawn\x18\x05 \x01(\bR\x10isClaimWithdrawn\"\xd1\x05\n" +
+	"\x12is_claim_withdrawn\x18\x05 \x01(\bR\x10isClaimWithdrawn\"\xf9\x05\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
@@ -1329,7 +1348,8 @@ const file_pair_proto_rawDesc = "" +
 	"\x10is_copying_cache\x18\x0f \x01(\bR\x0eisCopyingCache\x124\n" +
 	"\x16records_ended_sessions\x18\x10 \x01(\bR\x14recordsEndedSessions\x12(\n" +
 	"\x10stored_change_id\x18\x11 \x01(\x04R\x0estoredChangeId\x12&\n" +
-	"\x0flinks_old_files\x18\x1e \x01(\bR\rlinksOldFiles\"L\n" +
+	"\x0flinks_old_files\x18\x1e \x01(\bR\rlinksOldFiles\x12&\n" +
+	"\x0fhas_copy_marker\x18\x1f \x01(\bR\rhasCopyMarker\"L\n" +
 	"\tTimestamp\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12 \n" +
