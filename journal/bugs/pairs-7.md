@@ -15,3 +15,9 @@
 
 That script missed the bug in 3 of 6 loaded runs: the successor returned before the former primary had stored the temporary file. It now first waits up to 30 s for that file, and showed the bug in 16 of 16 runs.
 Waiting for the former primary's `drain` instead gave harness errors, in 14 of 24 runs.
+
+**Fourth fix:** Each attempt to put a lock file or temporary file now waits while the member may have been superseded: its peer is not known to be passive or ended, and it has not read the record since a start, a pause or 2 s of silence of the store.
+Once it reads of a successor, its term ends with the put still held, and the recovery decides. `TestMayBeSuperseded` and `interrupted_saves/failed_successor_restores_temporary_file.py` show it.
+
+- **Cost:** A member that reaches only its sequencer stores no such file, nor the changes that wait for it. After an outage they wait for one read of the record.
+- **Limit:** A request that was sent before the member lost the store can still arrive.

@@ -122,6 +122,9 @@ func (v *Volume) fetchHead(ctx context.Context, key namespace.Key) {
 			v.prefetchRetries.add(key)
 		}
 		isNewer := state.GetServed() == nil || state.Served.SaveId != head.GetSaveId() && namespace.IsLater(head, state.Served)
+		if err == nil {
+			v.config.Pins.RecordChange(key)
+		}
 		if err == nil && state.Time != 0 && isNewer && v.config.Cache.IsCached(head.Content) {
 			v.config.Cache.SyncContent(ctx, head.Content)
 			err = v.advanceServed(key, state, head)

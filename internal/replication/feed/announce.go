@@ -73,7 +73,7 @@ func WithRenameTargets(ctx context.Context, objectKeys []string) context.Context
 }
 
 // AnnouncePack offers the chunks of one pack of the next version at objectKey to other sites, with the priority
-// of ctx. endOffset is the size of this and the preceding packs. It does not block.
+// of ctx. endOffset is the uncompressed size of this and the preceding packs. It does not block.
 func (c *Client) AnnouncePack(ctx context.Context, objectKey string, chunks []*record.Chunk, endOffset int64, isStored bool) {
 	targetInterests, _ := ctx.Value(targetInterestsKey{}).([]uint64)
 	c.mu.Lock()
@@ -175,6 +175,18 @@ func (c *Client) chargePack(pack *feedpb.Pack, wasRenamed bool) {
 	}
 	isCharged := !c.hasInterest(pack.FileInterest) && !slices.ContainsFunc(pack.TargetInterests, c.hasInterest)
 	if c.pushBudget.chargedPacks.set(packID, isCharged); isCharged {
-		c.pushBudget.charge(pack.FileInterest, pack.GetSizeBytes(), pack.EndOffset, c.runtime.Now())
+		c.pushBudget.charge(pack.FileInterest, pack.GetSizeBytes(), estimateCompressedOffset(pack), c.runtime.Now())
 	}
+}
+
+// estimateCompressedOffset assumes that the preceding packs are as compressible as pack.
+func estimateCompressedOffset(pack *feedpb.Pack) int64 {
+	var decodedBytes int64
+	for _, chunk := range pack.Chunks {
+		decodedBytes += chunk.Size
+	}
+	if decodedBytes <= pack.GetSizeBytes() {
+		return pack.EndOffset
+	}
+	return int64(float64(pack.EndOffset) * float64(pack.GetSizeBytes()) / float64(decodedBytes))
 }

@@ -60,6 +60,8 @@ type ClientConfig struct {
 	FindDeltaBase func(*record.Manifest) *record.Content
 	// OnMissingPacks, if set, is called before a commit fails because it names collected packs.
 	OnMissingPacks func(packIDs [][]byte)
+	// IsPutHeld, if set, delays each attempt of the put with a header for as long as it returns true. It must not block.
+	IsPutHeld func(*record.EntryHeader) bool
 	// Recovery may be nil.
 	Recovery Recovery
 	// Packs receives the packs that Relays push, if both are set.

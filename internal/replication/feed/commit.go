@@ -26,6 +26,8 @@ const (
 	// maxOutcomeAge is how long an outcome may be unsequenced before new puts wait for it.
 	maxOutcomeAge    = 5 * time.Second
 	maxUnsentIntents = 1024
+	// heldPutPollInterval is the time between two calls of ClientConfig.IsPutHeld for one put.
+	heldPutPollInterval = 250 * time.Millisecond
 )
 
 // CommitEntry sequences the intent of put, makes the conditional put, and sequences the resulting
@@ -59,6 +61,9 @@ func (c *Client) commitChain(ctx context.Context, puts []EntryPut, delegationCou
 		pending.deltas = append(pending.deltas, c.encodeDelta(ctx, pending, index))
 		c.markDirectoryUsed(put)
 	}
+	if err := c.waitWhileHeld(ctx, pending.headers); err != nil { // Before it takes a part of the commit window.
+		return 0, err
+	}
 	if err := c.checkPacks(ctx, pending); err != nil {
 		return 0, err
 	}
@@ -71,7 +76,7 @@ func (c *Client) commitChain(ctx context.Context, puts []EntryPut, delegationCou
 	}
 	defer pending.leaveWindow()
 	for ; !pending.isDone(); delegationCount++ {
-		if err := c.waitToStartPut(ctx); err != nil {
+		if err := c.waitToStartPut(ctx, pending.headers[pending.decidedCount:]...); err != nil {
 			return pending.decidedCount, err
 		}
 		if err := c.checkPacks(ctx, pending); err != nil {
@@ -124,12 +129,21 @@ func (p *chain) isDone() bool {
 	return true
 }
 
-// waitToStartPut bounds the puts that only their intents reveal while the feed is stalled.
-func (c *Client) waitToStartPut(ctx context.Context) error {
+// waitWhileHeld returns nil once ClientConfig.IsPutHeld accepts none of headers.
+func (c *Client) waitWhileHeld(ctx context.Context, headers []*record.EntryHeader) error {
+	for c.config.IsPutHeld != nil && slices.ContainsFunc(headers, c.config.IsPutHeld) && ctx.Err() == nil {
+		_ = platform.Sleep(ctx, c.runtime, heldPutPollInterval)
+	}
+	return ctx.Err()
+}
+
+// waitToStartPut precedes each attempt of the puts with headers. It bounds the puts that only their intents reveal while
+// the feed is stalled.
+func (c *Client) waitToStartPut(ctx context.Context, headers ...*record.EntryHeader) error {
 	waitUntil(ctx, c.runtime, c.progress, connectGracePeriod-c.runtime.Now().Sub(c.startTime).Abs(), func() bool {
 		return !c.isConnecting() || c.getActiveSession() != nil
 	})
-	if err := ctx.Err(); err != nil {
+	if err := c.waitWhileHeld(ctx, headers); err != nil {
 		return err
 	}
 	return c.progress.WaitUntil(ctx, withLock(&c.mu, func() bool {
@@ -325,7 +339,7 @@ func (c *Client) cancelOnceDecided(ctx context.Context, put EntryPut) (_ context
 func (c *Client) putOrRepair(ctx context.Context, put EntryPut, header *record.EntryHeader) (*record.Entry, error) {
 	backoff := platform.Backoff{Minimum: time.Second, Maximum: time.Minute}
 	for {
-		if err := c.waitToStartPut(ctx); err != nil {
+		if err := c.waitToStartPut(ctx, header); err != nil {
 			return nil, err
 		}
 		c.counters.directPuts.Add(1)

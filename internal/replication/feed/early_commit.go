@@ -17,7 +17,7 @@ func (c *Client) commitEarly(ctx context.Context, pending *chain) error {
 	if !slices.ContainsFunc(pending.puts, hasPendingPacks) {
 		return nil
 	}
-	if err := c.waitToStartPut(ctx); err != nil {
+	if err := c.waitToStartPut(ctx, pending.headers...); err != nil {
 		return err
 	}
 	if s := c.getActiveSession(); s != nil && !c.tuning.DisableEarlyCommit && !pending.isDone() && c.canDelegate(pending.getRemaining()) {

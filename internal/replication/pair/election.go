@@ -498,6 +498,11 @@ func mayPeerServeUnnoticed(f facts) bool {
 	return isIsolated(f) && (f.isSuperseded() || f.peer != nil || !f.hasPeerExited)
 }
 
+// mayBeSuperseded is mayPeerServeUnnoticed, and also holds from a start or pause until the record has been read.
+func mayBeSuperseded(f facts) bool {
+	return mayPeerServeUnnoticed(f) || f.record == nil && isPeerUnaccounted(f)
+}
+
 // isPeerUnaccounted reports whether nothing shows that the peer serves no clients. It could have been forced to.
 func isPeerUnaccounted(f facts) bool {
 	return !f.isPeerPassive() && (f.peer != nil || !f.hasPeerExited)

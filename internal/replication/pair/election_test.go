@@ -178,3 +178,13 @@ func TestChooseEpoch(t *testing.T) {
 	assert.EqualValues(t, 2, chooseEpoch(newFacts(viewFromStandby)), "takeover")
 	assert.EqualValues(t, 3, chooseEpoch(newFacts(setStanding(standingSole), setRecord(secondHistory, 0))), "takeover by a deposed primary")
 }
+
+func TestMayBeSuperseded(t *testing.T) {
+	peerDown, storeDown := losePeer(takeoverTimeout), loseStore(storeTimeout)
+	assert.True(t, mayBeSuperseded(newFacts(peerDown, storeDown)))
+	assert.True(t, mayBeSuperseded(newFacts(peerDown, func(f *facts) { f.record = nil })), "just after a pause")
+	assert.True(t, mayBeSuperseded(newFacts(peerDown, setRecord(secondHistory, 0))), "until the term has ended")
+	assert.False(t, mayBeSuperseded(newFacts(peerDown)), "the store is reachable")
+	assert.False(t, mayBeSuperseded(newFacts(storeDown)), "the peer is a standby")
+	assert.False(t, mayBeSuperseded(newFacts(peerDown, storeDown, exitPeer)))
+}

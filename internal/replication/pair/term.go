@@ -180,6 +180,11 @@ func (m *Member) startTerm(f facts) error {
 	}
 	config.Membership.GetSplitPosition = func() uint64 { return m.getState().AlonePosition }
 	config.Membership.IsInheritanceUnrecorded = m.isInheritanceUnrecorded
+	config.Membership.MayBeSuperseded = func() bool {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return mayBeSuperseded(m.gatherFacts())
+	}
 	config.Membership.ReceiveState = func(ctx context.Context, merge site.MergeFunc) error { return m.receiveState(ctx, a, merge) }
 	term := Term{ID: strconv.FormatUint(f.claimID, 16), Site: config, WaitUntilCurrent: func(ctx context.Context) error { return m.waitForLease(ctx, a) }}
 	hasPeerStopped := hasPeerStoppedServing(f)

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/platform/priority"
@@ -54,6 +56,37 @@ func (p *Set) takePinWork(ctx context.Context) (keys map[namespace.Key]bool, err
 
 // Run keeps the cache's pins equal to the current content of the pinned names.
 func (p *Set) Run(ctx context.Context) error {
+	return platform.RunTasks(ctx, p.config.Runtime, p.maintainPins, p.pinCachedChanges)
+}
+
+// pinCachedChanges protects new versions that need no fetch. They could be evicted before maintainPins has ended a long one.
+func (p *Set) pinCachedChanges(ctx context.Context) error {
+	for ctx.Err() == nil {
+		changed := p.keyChanged.Next()
+		p.mu.Lock()
+		keys := p.unexaminedKeys
+		p.unexaminedKeys = map[namespace.Key]bool{}
+		p.mu.Unlock()
+		if len(keys) == 0 {
+			_ = changed.Wait(ctx)
+			continue
+		}
+		for _, key := range slices.SortedFunc(maps.Keys(keys), namespace.CompareKeys) {
+			content, _ := p.retainPinnedContent(key) // updatePin meets each error again.
+			if content != nil && p.config.Cache.IsCached(content) && p.budget.reserveBytes(key, content.Size, false) {
+				_ = p.config.Cache.Pin(ctx, formatPinName(key), content)
+			}
+			p.config.Cache.Release(content)
+		}
+		p.mu.Lock()
+		maps.Copy(p.changedKeys, keys)
+		p.mu.Unlock()
+		p.changed.Broadcast()
+	}
+	return nil
+}
+
+func (p *Set) maintainPins(ctx context.Context) error {
 	var retryKeys []namespace.Key
 	for ctx.Err() == nil {
 		changed := p.changed.Next()
@@ -107,19 +140,33 @@ func (p *Set) updatePins(ctx context.Context, keys []namespace.Key) (retryKeys [
 	return retryKeys
 }
 
-// updatePin releases the old content of key only once the new content is cached.
-func (p *Set) updatePin(ctx context.Context, key namespace.Key) error {
-	contents, name := p.config.Cache, strconv.FormatUint(key.DirectoryID, 16)+"/"+key.Name
-	var content *record.Content
-	err := p.config.Replica.Read(func(view *replica.View) error {
+func formatPinName(key namespace.Key) string {
+	return strconv.FormatUint(key.DirectoryID, 16) + "/" + key.Name
+}
+
+// retainPinnedContent returns the content that key shows, or nil unless it is pinned. The caller releases it.
+func (p *Set) retainPinnedContent(key namespace.Key) (content *record.Content, err error) {
+	err = p.config.Replica.Read(func(view *replica.View) error {
 		if isPinned, err := p.Covers(view, key); err != nil || !isPinned {
 			return err
 		}
 		shown, err := view.Lookup(key)
 		content = shown.Version.GetContent()
-		contents.Retain(content)
+		p.config.Cache.Retain(content)
 		return err
 	})
+	return content, err
+}
+
+// updatePin releases the old content of key only once the new content is cached.
+func (p *Set) updatePin(ctx context.Context, key namespace.Key) error {
+	contents, name := p.config.Cache, formatPinName(key)
+	content, err := p.retainPinnedContent(key)
+	defer func() {
+		if shown, _ := p.config.Replica.GetShownContent(key); content != nil && !proto.Equal(shown, content) {
+			p.RecordChange(key) // pinCachedChanges may have pinned that during the fetch.
+		}
+	}()
 	defer contents.Release(content)
 	if err != nil {
 		return err

@@ -33,9 +33,10 @@ type Config struct {
 
 // Set holds the pins of one site, and the work that Run has to do.
 type Set struct {
-	config  Config
-	changed *platform.Signal
-	budget  *budget
+	config Config
+	// changed wakes maintainPins, and keyChanged wakes pinCachedChanges.
+	changed, keyChanged *platform.Signal
+	budget              *budget
 	// overBudgetLock admits one file at a time beyond budget, since hasRoomInCache does not count running fetches.
 	overBudgetLock *platform.Semaphore
 
@@ -48,11 +49,14 @@ type Set struct {
 	// needsScan asks for a walk of all pinned trees, and changedKeys for a look at single names.
 	needsScan   bool
 	changedKeys map[namespace.Key]bool
+	// unexaminedKeys become changedKeys once pinCachedChanges has looked at them.
+	unexaminedKeys map[namespace.Key]bool
 }
 
 // Open recovers the pins. Call it before the replica's Run.
 func Open(config Config) (*Set, error) {
 	p := &Set{config: config, changed: platform.NewSignal(config.Runtime), needsScan: true, changedKeys: map[namespace.Key]bool{}}
+	p.keyChanged, p.unexaminedKeys = platform.NewSignal(config.Runtime), map[namespace.Key]bool{}
 	p.budget = newBudget(config.Cache.Statistics().MaxCacheBytes)
 	p.overBudgetLock = platform.NewSemaphore(config.Runtime, 1)
 	if err := p.load(); err != nil {
@@ -90,13 +94,13 @@ func (p *Set) replacePins(view *replica.View, pins []*record.Pin) {
 	p.changed.Broadcast()
 }
 
-// RecordChange tells the set that key shows other content.
+// RecordChange tells the set that key shows other content, or that its content has been cached.
 func (p *Set) RecordChange(key namespace.Key) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.pins) > 0 {
-		p.changedKeys[key] = true
-		p.changed.Broadcast()
+		p.unexaminedKeys[key] = true
+		p.keyChanged.Broadcast()
 	}
 }
 

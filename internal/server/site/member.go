@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/feed"
 	"sitefs/internal/storage/cache"
@@ -45,9 +46,19 @@ type Membership struct {
 	// IsInheritanceUnrecorded reports whether the changes up to storedThroughID include all that a takeover inherited,
 	// and the bucket does not say so yet. The former primary would store the temporary files among them again.
 	IsInheritanceUnrecorded func(storedThroughID uint64) bool
+	// MayBeSuperseded, if set, reports whether the peer may have taken over without this member knowing the result.
+	MayBeSuperseded func() bool
 	// ReceiveState passes the parts of the peer's state to merge until ctx ends. MergeFile gets those that are files.
 	ReceiveState func(ctx context.Context, merge MergeFunc) error
 	MergeFile    func(name string, content []byte) error
+}
+
+// isPutHeld is feed.ClientConfig.IsPutHeld. A successor stores nothing for an inherited lock file or temporary file that
+// its users delete, so a put by the former primary would bring it back.
+func (m *Membership) isPutHeld(header *record.EntryHeader) bool {
+	head := header.Head
+	isTransient := namespace.IsLive(head) && (namespace.IsTemporary(head.Name) || namespace.IsDisposable(head.Name, head))
+	return isTransient && m.MayBeSuperseded != nil && m.MayBeSuperseded()
 }
 
 // IsInheritanceUnrecorded is that of the Membership, for the changes that are stored now.

@@ -197,6 +197,7 @@ func (s *Site) openSynchronization() {
 	c.Feed.ShowEarlyOutcomes = s.Replica.ShowEarlyOutcomes
 	c.Feed.Packs, c.Feed.ReadCached, c.Feed.FindDeltaBase = s.Cache, s.Cache.ReadCached, s.Cache.FindDeltaBase
 	c.Feed.OnMissingPacks, c.Feed.Recovery = s.Cache.ForgetPacks, feedRecovery{s}
+	c.Feed.IsPutHeld = c.Membership.isPutHeld
 	s.Feed = feed.NewClient(c.Feed)
 	c.Maintenance.Runtime, c.Maintenance.Logger, c.Maintenance.Site = c.Runtime, c.Logger, c.Name
 	c.Maintenance.Index, c.Maintenance.Feed, c.Maintenance.Store = s.Index, s.Feed, s.Store

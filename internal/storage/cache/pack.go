@@ -69,8 +69,10 @@ type packWriter struct {
 	// remainingBytes of the content follow the last added piece.
 	remainingBytes int64
 	startedBytes   int64
-	started        []*packUpload
-	current        *pack
+	// decodedBytes is the uncompressed size of the packs in started.
+	decodedBytes int64
+	started      []*packUpload
+	current      *pack
 }
 
 func (c *Cache) newPackWriter(ctx context.Context, local *localContent) *packWriter {

@@ -10,8 +10,8 @@ import (
 
 type packObserverKey struct{}
 
-// PackObserver receives the chunks of a pack, with its priority in ctx. endOffset is the size of this and
-// the preceding packs. Unless isStored, the put is in progress. It must not block.
+// PackObserver receives the chunks of a pack, with its priority in ctx. endOffset is the uncompressed size of
+// this and the preceding packs, which they take of a cache. Unless isStored, the put is in progress. It must not block.
 type PackObserver func(ctx context.Context, chunks []*record.Chunk, endOffset int64, isStored bool)
 
 func ignorePack(context.Context, []*record.Chunk, int64, bool) {}
@@ -27,8 +27,11 @@ func (w *packWriter) addUpload(upload *packUpload) context.Context {
 	ctx := priority.AddWork(w.ctx, w.startedBytes)
 	w.started = append(w.started, upload)
 	w.startedBytes += upload.sizeBytes
+	for _, chunk := range upload.chunks {
+		w.decodedBytes += chunk.Size
+	}
 	if observe, ok := ctx.Value(packObserverKey{}).(PackObserver); ok {
-		observe(ctx, upload.chunks, w.startedBytes, upload.isStored.Load())
+		observe(ctx, upload.chunks, w.decodedBytes, upload.isStored.Load())
 	}
 	return ctx
 }

@@ -312,7 +312,7 @@ type Pack struct {
 	DirectoryInterest uint64 `protobuf:"fixed64,2,opt,name=directory_interest,json=directoryInterest,proto3" json:"directory_interest,omitempty"`
 	// At least one.
 	Chunks []*record.Chunk `protobuf:"bytes,3,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	// The size of this and the preceding packs of the version.
+	// The uncompressed size of this and the preceding packs of the version.
 	EndOffset int64 `protobuf:"varint,4,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
 	// The other work that the pack belongs to, which decides its priority.
 	WorkBytes int64 `protobuf:"varint,5,opt,name=work_bytes,json=workBytes,proto3" json:"work_bytes,omitempty"`

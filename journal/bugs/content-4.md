@@ -1,0 +1,7 @@
+# content-4: an unopened sparse file evicted another office's whole cache
+
+- **Found by** the model tester of the cache.
+- **Cause:** The limit for pushing one version counted compressed bytes, but the cache holds chunks uncompressed.
+- **Fix:** A pack is announced with the uncompressed size of the version's packs so far.
+- **Cost and limits:** A very compressible version is pushed less far. A gateway of df049876 still announces compressed sizes, and the saving office's own cache still takes every chunk.
+- **Tests:** `TestPackOffsetsCountUncompressedBytes` and `cache/pushed_sparse_file_empties_other_cache.py`.

@@ -1,0 +1,6 @@
+# history5-10: one uncached read takes over 5 s to fail
+
+- **Found by** the model tester of recorded histories.
+- **Cause:** The entry object and the chunks are separate fetches, and each has its own 4 s before it gives up at a short silence.
+- **Failed attempt:** One timeout for all fetches of a read. In three runs of `outages/uncached_read_fails_late.py`, 12 of 15 reads then failed after 4.1 s, but the first of each run took 5.0 to 5.5 s. It was undone, since the script neither passed nor failed every time.
+  By the code, a relayed request reports progress for as long as its session counts as responsive, which outlasts the link. A fix needs both that timeout and the time of the last packet.
