@@ -122,6 +122,9 @@ Entries describe the code as it was when they were written. [The manual](../READ
 
 - [Baseline: the first complete version](baseline.md)
 - [Against the last release](against-the-last-release.md)
+- [Parked features](parked-features.md)
+- [Leaving an overloaded relay](overloaded-relays.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Earlier results](earlier-results.md)
 - [The firm at full file sizes](full-sizes.md)
 - [Sixty offices, and the firm at once](sixty-offices.md)
