@@ -3,6 +3,5 @@
 - **Found by:** A model that tested access rights.
 - **Symptom:** The next change of the directory's ACL gave the revoked user the file again.
 - **Cause:** `Restrict` kept the control flags of the older descriptor.
-- **Fix:** For restores see [rights-1](rights-1.md). A gateway makes a conflict copy with `merge.RestrictWithInheritance`, which is protected if either side is.
-- **Remains:** By the code, a copy that is stored before a cut-off revocation arrives loses the rights but is not protected. The apply function does that, so the fix needs a format version.
+- **Fix:** For restores see [rights-1](rights-1.md). A gateway makes a conflict copy with `merge.RestrictWithInheritance`, which is protected if either side is. From format version 5 the apply function does the same when a revocation reaches a stored copy.
 - **Test:** `test/regression/access/restriction_loses_protection.py`, and `TestEffectiveAccessMatchesModel`.

@@ -308,6 +308,11 @@ func TestPortalKeepsToTheShares(t *testing.T) {
 			require.NotContains(t, browser.Post("/resolve", "choice", formatChoice(conflict, keep)).GetText(), "Resolved")
 		}
 	}
+	require.NotContains(t, browser.Get("/search", "query", "archive").GetText(), "plan", "the name of a share's directory is outside the share")
+	for _, page := range []portaltest.Page{page, browser.Get("/files"), browser.Get("/files", "path", "/Issued"), browser.Get("/files", "path", "/Issued/plan")} {
+		require.Equal(t, http.StatusOK, page.Status)
+		require.NotContains(t, page.Body, "archive")
+	}
 	require.Empty(t, browser.Get("/files", "path", "archive/plan").ListValues("version"))
 	versions := query[[]api.Version](f.fixture, 0, "versions", "archive/plan")
 	require.Contains(t, browser.Post("/restore", "version", versions[1].ID+":"+versions[0].ID+":archive/plan").GetText(), "You may not change this file")

@@ -28,12 +28,33 @@ type Successor struct {
 // ListSuccessors follows the file of version through its renames, also those that this site has not stored
 // yet. At each name it returns the current file, and the last state of each that was deleted or replaced.
 func (r *Reader) ListSuccessors(ctx context.Context, version Version) ([]Successor, error) {
-	search := successorSearch{Reader: r, hasFile: map[namespace.Key]bool{}}
+	search := successorSearch{Reader: r, hasFile: map[namespace.Key]bool{}, start: version}
 	_, err := search.visitName(ctx, version.getKey(), version.Time)
 	if err == nil {
 		err = search.visitDocument(ctx, version)
 	}
+	if err == nil {
+		err = search.addInheritedState(version)
+	}
 	return search.successors, err
+}
+
+// addInheritedState adds, as the oldest successor, what version inherited when it was replaced, if it stores no descriptor
+// and its directories have gained rights since.
+func (s *successorSearch) addInheritedState(version Version) error {
+	if s.endTime == 0 || !namespace.IsLive(version.Version) || len(version.Metadata.GetSecurityDescriptor()) > 0 {
+		return nil
+	}
+	return s.config.Replica.Read(func(view *replica.View) error {
+		directories, err := view.ListPathDirectories(version.DirectoryID)
+		if err != nil || !slices.ContainsFunc(directories, func(directory *record.Directory) bool { return directory.Metadata.GetSecurityStamp() > s.endTime }) {
+			return err
+		}
+		metadata := merge.CopyMetadata(version.Metadata)
+		metadata.SecurityDescriptor, err = merge.InheritPastDescriptor(directories, s.endTime)
+		s.successors = slices.Insert(s.successors, 0, Successor{DirectoryID: version.DirectoryID, Metadata: metadata})
+		return err
+	})
 }
 
 // visitDocument adds the successors of the document whose content version holds under a temporary name, as a removed
@@ -78,6 +99,9 @@ func (s *successorSearch) visitOriginal(ctx context.Context, key namespace.Key, 
 type successorSearch struct {
 	*Reader
 	successors []Successor
+	start      Version
+	// endTime is the save time of the version that follows start at its name, or 0.
+	endTime int64
 	// hasFile holds the result of visitName for each visited name.
 	hasFile map[namespace.Key]bool
 }
@@ -115,6 +139,9 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 		versions = append(versions, change.GetFile().Version)
 	}
 	hasFile = slices.ContainsFunc(versions, func(version *record.Version) bool { return namespace.GetLastLive(version) != nil })
+	if isStartName := len(s.hasFile) == 0; isStartName {
+		s.endTime = findEndTime(versions, s.start.Version)
+	}
 	s.hasFile[key] = hasFile
 	for index, version := range versions {
 		isLast := index == len(versions)-1 || index == storedCount-1
@@ -137,6 +164,16 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 		}
 	}
 	return hasFile, nil
+}
+
+// findEndTime returns the save time of the first of versions, oldest first, that replaced or deleted version, or 0.
+func findEndTime(versions []*record.Version, version *record.Version) int64 {
+	for _, next := range versions {
+		if next.SaveTime > version.SaveTime && !next.IsRenamed && !namespace.HaveSameContent(next, version) {
+			return next.SaveTime
+		}
+	}
+	return 0
 }
 
 // isBackupOfSave reports whether versions, oldest first, start with a rename to a backup name that a save

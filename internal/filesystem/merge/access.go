@@ -156,6 +156,8 @@ type RevocationRule struct {
 	IncludesOwner bool
 	// ExcludesSaves leaves out the change of the owner that each save by another user's temporary file makes.
 	ExcludesSaves bool
+	// KeepsInheritance makes Apply use RestrictWithInheritance.
+	KeepsInheritance bool
 }
 
 // LineageRule selects the revocations that pass between the files of a lineage.
@@ -254,6 +256,14 @@ func (r RevocationRule) Apply(metadata, other *record.Metadata) *record.Metadata
 	if r.IncludesOwner {
 		descriptor = replaceOwner(descriptor, merged.SecurityDescriptor)
 	}
-	restricted.SecurityDescriptor = Restrict(descriptor, merged.SecurityDescriptor)
+	restricted.SecurityDescriptor = r.Restrict(descriptor, merged.SecurityDescriptor)
 	return restricted
+}
+
+// Restrict returns descriptor without the access that limit does not grant.
+func (r RevocationRule) Restrict(descriptor, limit []byte) []byte {
+	if r.KeepsInheritance {
+		return RestrictWithInheritance(descriptor, limit)
+	}
+	return Restrict(descriptor, limit)
 }

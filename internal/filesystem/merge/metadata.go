@@ -20,6 +20,7 @@ func CopyMetadata(metadata *record.Metadata) *record.Metadata {
 	copied := &record.Metadata{
 		FileId: metadata.GetFileId(), DocumentId: metadata.GetDocumentId(), BranchId: metadata.GetBranchId(),
 		CopiedDocumentId: metadata.GetCopiedDocumentId(), WinnerDocumentId: metadata.GetWinnerDocumentId(),
+		InheritedStamp: metadata.GetInheritedStamp(),
 	}
 	CopyTimes(copied, metadata)
 	copyAttributes(copied, metadata)
@@ -30,6 +31,7 @@ func CopyMetadata(metadata *record.Metadata) *record.Metadata {
 // CopyForIndex returns the form of metadata that the shared state keeps.
 func CopyForIndex(metadata *record.Metadata) *record.Metadata {
 	copied := CopyMetadata(metadata)
+	copied.InheritedStamp = 0
 	trimAccessChanges(copied, maxStoredAccessChangeCount)
 	return copied
 }
@@ -66,6 +68,14 @@ func haveSameDescriptor(a, b *record.Metadata) bool {
 // HaveSameDACL reports whether a and b differ at most in their owner, group and SACL.
 func HaveSameDACL(a, b *record.Metadata) bool {
 	return haveSameDescriptor(a, b) || bytes.Equal(encodeDACL(a.GetSecurityDescriptor()), encodeDACL(b.GetSecurityDescriptor()))
+}
+
+// HaveSameOwner reports whether the descriptors of a and b, which may be absent, name the same owner.
+func HaveSameOwner(a, b *record.Metadata) bool {
+	getOwner := func(metadata *record.Metadata) security.SID {
+		return cmp.Or(parseDescriptor(metadata.GetSecurityDescriptor()), &security.Descriptor{}).Owner
+	}
+	return getOwner(a) == getOwner(b)
 }
 
 // HaveSameEntries is HaveSameDACL, except that the entries may be in any order.
@@ -110,7 +120,7 @@ func Includes(stored, change *record.Metadata) bool {
 // Derive returns next as a local change of previous, which is nil for a new file, at the time now.
 func Derive(next, previous *record.Metadata, now int64) *record.Metadata {
 	derived := CopyMetadata(next)
-	derived.BranchId = cmp.Or(derived.BranchId, previous.GetBranchId())
+	derived.BranchId, derived.InheritedStamp = cmp.Or(derived.BranchId, previous.GetBranchId()), previous.GetInheritedStamp()
 	copyAttributes(derived, previous)
 	copySecurity(derived, previous)
 	derived.Attributes = next.GetAttributes()

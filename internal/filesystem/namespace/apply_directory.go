@@ -78,7 +78,7 @@ func (a applier) makeDirectory(operation *record.DirectoryOperation) {
 	}
 	a.linkDirectory(&record.Directory{
 		Id: operation.DirectoryId, ParentId: operation.ParentId, Name: name,
-		Metadata: operation.Metadata, Streams: operation.Streams, Site: a.site,
+		Metadata: a.restrictNewDirectory(operation), Streams: operation.Streams, Site: a.site,
 	})
 }
 

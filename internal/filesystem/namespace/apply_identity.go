@@ -62,7 +62,7 @@ func (a applier) resolveHead(key Key, head, old *record.Version) *record.Version
 		a.recordRenameSource(result.Holder, head)
 		a.takeFileID(result.Holder)
 	}
-	metadata := merge.CopyForIndex(result.Metadata)
+	metadata := merge.CopyForIndex(a.restrictNewFile(key, live, old, result.Metadata))
 	a.releaseFile(key, old, metadata)
 	if len(head.PreviousNames) > 0 {
 		a.PutFileLocation(metadata.FileId, key)

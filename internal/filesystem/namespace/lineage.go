@@ -19,6 +19,12 @@ import (
 // unknownSite stands for a gateway that may have seen no site's versions.
 const unknownSite = ""
 
+func getLineageRule(state FileReader) merge.RevocationRule {
+	rule := merge.LineageRule
+	rule.KeepsInheritance = state.GetFormatVersion() >= FormatVersion5
+	return rule
+}
+
 // restrictByLineages returns metadata, that of version at one of names, without what has been revoked in its lineages by
 // anyone who did not see version.
 func restrictByLineages(state FileReader, names []Key, version *record.Version, metadata *record.Metadata) *record.Metadata {
@@ -28,7 +34,7 @@ func restrictByLineages(state FileReader, names []Key, version *record.Version, 
 			continue
 		}
 		if racesRevocation(version, lineage) || !continuesMember(state, names, version) {
-			metadata = merge.LineageRule.Apply(metadata, lineage.Revocations)
+			metadata = getLineageRule(state).Apply(metadata, lineage.Revocations)
 		}
 	}
 	return metadata
@@ -116,7 +122,7 @@ func (a applier) shareRevocations(key Key, metadata *record.Metadata, site strin
 		}
 		entry := a.GetEntry(member)
 		if slices.ContainsFunc(revocations, func(revocation *record.AccessChange) bool { return !hasSeenEntry(revocation, metadata, site, entry) }) {
-			restricted := merge.CopyForIndex(merge.LineageRule.Apply(stored, metadata))
+			restricted := merge.CopyForIndex(getLineageRule(a).Apply(stored, metadata))
 			a.PutEntry(member, replaceVersion(entry, WithMetadata(entry.Version, restricted), entry.Sequence))
 			a.shareRevocations(member, restricted, site, false) // A conflict copy has a lineage of its own.
 		}

@@ -13,7 +13,7 @@ import (
 // still reads these rows and the renamed document.
 
 func getRevocationRule(state FileReader) merge.RevocationRule {
-	return merge.RevocationRule{IncludesOwner: state.GetFormatVersion() >= FormatVersion3}
+	return merge.RevocationRule{IncludesOwner: state.GetFormatVersion() >= FormatVersion3, KeepsInheritance: state.GetFormatVersion() >= FormatVersion5}
 }
 
 func getDocumentNameID(metadata *record.Metadata, key Key) uint64 {
@@ -138,11 +138,11 @@ func restrictConflictCopy(state FileReader, key Key, version *record.Version, me
 	original := getStoredMetadata(state, NewKey(key.DirectoryID, version.ConflictOf))
 	for _, limit := range [...]*record.Metadata{original, getStoredMetadata(state, FindRenamedDocument(state, original))} {
 		if getRevocationRule(state).IsLacking(metadata, limit) {
-			restricted.SecurityDescriptor = merge.Restrict(restricted.SecurityDescriptor, limit.SecurityDescriptor)
+			restricted.SecurityDescriptor = getRevocationRule(state).Restrict(restricted.SecurityDescriptor, limit.SecurityDescriptor)
 		}
 	}
 	if IsLive(superseded) && superseded.ConflictOf != "" && GetAuthor(superseded).GetUser() == GetAuthor(version).GetUser() {
-		restricted.SecurityDescriptor = merge.Restrict(restricted.SecurityDescriptor, superseded.Metadata.GetSecurityDescriptor())
+		restricted.SecurityDescriptor = getRevocationRule(state).Restrict(restricted.SecurityDescriptor, superseded.Metadata.GetSecurityDescriptor())
 	}
 	return restricted
 }

@@ -103,8 +103,8 @@ func (d deferredMetadata) applyTo(info *Info, current *record.Metadata) {
 	d = d.rebaseChange(current)
 	assignIfSet(&info.Attributes, d.change.Attributes)
 	assignIfSet(&info.ExtendedAttributes, d.change.ExtendedAttributes)
-	if d.change.SecurityDescriptor != nil {
-		info.SecurityDescriptor = d.change.SecurityDescriptor
+	if d.change.SecurityDescriptor != nil { // The client's next change starts from it, and must not undo another site's.
+		info.SecurityDescriptor = merge.RebaseDescriptor(d.change.SecurityDescriptor, d.interimDescriptor, current.GetSecurityDescriptor())
 	}
 }
 

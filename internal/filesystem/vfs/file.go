@@ -193,6 +193,9 @@ func (h *fileHandle) describe() (info Info, hasStream bool, err error) {
 			return ErrNotFound
 		}
 		if h.pinned == nil || h.branch != nil {
+			if err := h.node.restrictDetachedDrafts(view, shown.Version, &info); err != nil {
+				return err
+			}
 			for _, b := range h.node.branches {
 				b.getDeferredMetadata(h.client).applyTo(&info, shown.Version.GetMetadata())
 			}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/storage/record"
@@ -56,7 +57,7 @@ func (r *Reconciliation) CompleteMake(change *record.Change) (isCreated bool, er
 	}
 	removal := r.getAwaitedRemoval(change, existing)
 	mayBeRemoved := removal != nil && !r.awaitsFileChange(removal, map[uint64]bool{})
-	if existing == nil || mayBeRemoved || !r.canMerge(operation.DirectoryId, existing.Id, removal) {
+	if existing == nil || mayBeRemoved || r.changesAccessOfOtherOwner(operation, existing) || !r.canMerge(operation.DirectoryId, existing.Id, removal) {
 		retry := r.Modify(change).GetDirectoryOperation()
 		retry.NeverMerge, retry.OperationId = removal == nil, platform.NewID(r.replica.config.Runtime)
 		return false, nil
@@ -67,6 +68,20 @@ func (r *Reconciliation) CompleteMake(change *record.Change) (isCreated bool, er
 	}
 	r.mergeDirectory(change, existing)
 	return false, nil
+}
+
+// changesAccessOfOtherOwner reports whether a merge of the make operation into target would give target a pending change
+// of access rights, which its user could make only as the owner of the new directory.
+func (r *Reconciliation) changesAccessOfOtherOwner(operation *record.DirectoryOperation, target *record.Directory) bool {
+	last := operation.Metadata
+	for _, change := range r.replica.pending.operations[operation.DirectoryId] {
+		if later := change.GetDirectoryOperation(); later.Kind == record.DirectoryOperation_KIND_SET_METADATA {
+			last = later.Metadata
+		}
+	}
+	isChanged := !merge.HaveSameDACL(last, operation.Metadata) || !merge.HaveSameOwner(last, operation.Metadata)
+	isRepeated := merge.HaveSameDACL(last, target.Metadata) && (merge.HaveSameOwner(last, target.Metadata) || merge.HaveSameOwner(last, operation.Metadata))
+	return isChanged && !isRepeated && !merge.HaveSameOwner(operation.Metadata, target.Metadata)
 }
 
 // canMerge reports whether sourceID still has the name it was made with and its pending changes

@@ -334,7 +334,7 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 		}
 	}
 	if !version.IsTombstone {
-		t.deriveMetadata(version, previous, node.Version, entry)
+		t.deriveMetadata(key, version, previous, node.Version, entry)
 		if version.UnchangedFields = namespace.FindUnchangedFields(version, node.Version); node.IsPending {
 			version.UnchangedFields &= node.Version.UnchangedFields // One put or record can store both changes.
 		}
@@ -349,7 +349,7 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 
 // deriveMetadata records in version what a merge needs to know about the origin of its metadata and its file
 // ID. base is what its name shows, and entry the stored head.
-func (t *Transaction) deriveMetadata(version *record.Version, previous *record.Metadata, base *record.Version, entry *record.Entry) {
+func (t *Transaction) deriveMetadata(key namespace.Key, version *record.Version, previous *record.Metadata, base *record.Version, entry *record.Entry) {
 	id, shown := version.Metadata.GetFileId(), namespace.GetLastLive(base)
 	isUndelete := previous == nil && base.GetIsTombstone() && merge.IsSameDocument(shown.GetMetadata(), version.Metadata)
 	if isUndelete { // Its metadata is old rather than changed, and another site may have moved its ID meanwhile.
@@ -368,6 +368,9 @@ func (t *Transaction) deriveMetadata(version *record.Version, previous *record.M
 	}
 	if t.FormatVersion() < namespace.FormatVersion4 {
 		return
+	}
+	if previous == nil {
+		version.Metadata.InheritedStamp = t.getInheritedStamp(key.DirectoryID, version.Metadata)
 	}
 	version.SeenSequence = t.Position()
 	if changes := version.Metadata.AccessChanges; version.Metadata.SecurityStamp != previous.GetSecurityStamp() { // Derive has added one.

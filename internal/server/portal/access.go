@@ -22,7 +22,7 @@ var (
 
 // parsePath returns the stored form of a path of the volume. It fails unless a share has that path.
 func (r *userRequest) parsePath(text string) (string, error) {
-	path, err := api.ParsePath("/" + text)
+	path, err := api.ParsePath("/" + r.decodePath(text))
 	if err != nil || len(path) > vfs.MaxPathBytes || strings.Count(path, "/") >= vfs.MaxPathDepth {
 		return "", errNotFound
 	}

@@ -225,7 +225,7 @@ func (r *userRequest) planResolutions(values []string, isDryRun bool) ([]resolut
 	results, err := r.config.Admin.ResolveEach(r.ctx, requests, isDryRun)
 	for index, result := range results {
 		if result.Error != "" {
-			resolutions[requestIndexes[index]].Problem = formatSentence(result.Error)
+			resolutions[requestIndexes[index]].Problem = formatSentence(r.hideParentNames(result.Error, result.Conflict.Path))
 		}
 	}
 	return resolutions, err

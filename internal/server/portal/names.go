@@ -34,9 +34,9 @@ func (r *userRequest) mayDiscoverPath(path string, knownPaths ...string) bool {
 // getPagePath returns the path parameter of the requested page, or of the page that a form came from. It is unchecked.
 func (r *userRequest) getPagePath() string {
 	if returnURL, err := url.Parse(r.request.PostForm.Get("return")); err == nil && returnURL.Query().Has("path") {
-		return returnURL.Query().Get("path")
+		return r.decodePath(returnURL.Query().Get("path"))
 	}
-	return r.request.Form.Get("path")
+	return r.decodePath(r.request.Form.Get("path"))
 }
 
 func (r *userRequest) mayListDirectory(path string) bool {

@@ -45,7 +45,7 @@ func (p *Portal) parseTemplates() *template.Template {
 		"escape": display.Escape, "formatBytes": display.FormatBytes, "formatCount": display.FormatCount[int], "formatTime": formatTime,
 		"formatUser":   func(user string) string { return display.Escape(strings.TrimSuffix(user, api.PortalSuffix)) },
 		"isFromPortal": func(user string) bool { return strings.HasSuffix(user, api.PortalSuffix) }, "hasSeveralShares": func() bool { return len(p.config.Shares) > 1 },
-		"getName": p.getName, "getParent": getParent, "listLinks": p.listLinks, "formatPath": p.formatPath,
+		"getName": p.getName, "getParent": getParent, "listLinks": p.listLinks, "formatPath": p.formatPath, "encodePath": p.encodePath,
 	}).ParseFS(assets, "assets/*.html"))
 }
 

@@ -89,11 +89,12 @@ func (r *userRequest) searchFiles(rootPaths []string, data *searchPage) error {
 		if err != nil {
 			return err
 		}
+		searchedPath := namespace.FoldName(r.encodePath(directory.path))
 		for _, child := range children {
 			if len(child.Directories) > 0 {
 				queue = append(queue, searchDirectory{path.Join(directory.path, child.Directories[0].Name), child.Directories})
 			}
-			childPath := foldedPath + "/" + child.FoldedName
+			childPath := searchedPath + "/" + child.FoldedName
 			if len(child.Files) > 0 && !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(childPath, word) }) {
 				r.addMatch(data, directory.path, child)
 			}
@@ -131,7 +132,7 @@ func (r *userRequest) addMatch(data *searchPage, directoryPath string, child *hi
 			return
 		}
 		if row.Version.Size = namespace.DataSize(last); r.mayReplace(row.Path) {
-			row.RestoreValue = formatRestoreValue(row.Path, api.FormatID(last.SaveId), row.Version.ID)
+			row.RestoreValue = formatRestoreValue(r.encodePath(row.Path), api.FormatID(last.SaveId), row.Version.ID)
 		}
 	}
 	data.Rows = append(data.Rows, row)

@@ -64,7 +64,7 @@ func (r *userRequest) listVersions(storedPath string) (rows []versionRow, _ page
 			}
 		}
 		if mayRestore && !row.IsCurrent && !row.IsDeleted {
-			row.RestoreValue = formatRestoreValue(storedPath, version.ID, newestID)
+			row.RestoreValue = formatRestoreValue(r.encodePath(storedPath), version.ID, newestID)
 		}
 		rows = append(rows, row)
 	}
@@ -73,8 +73,8 @@ func (r *userRequest) listVersions(storedPath string) (rows []versionRow, _ page
 }
 
 // formatRestoreValue names a version to restore, and the newest one that the user has seen.
-func formatRestoreValue(storedPath, versionID, newestID string) string {
-	return versionID + ":" + newestID + ":" + storedPath
+func formatRestoreValue(encodedPath, versionID, newestID string) string {
+	return versionID + ":" + newestID + ":" + encodedPath
 }
 
 // restoreVersions takes the version of a row's button, or else the selected or all versions of the form.
@@ -101,7 +101,7 @@ func (r *userRequest) restoreVersions() error {
 		if errors.Is(err, errReadOnly) {
 			result.Problems = append(result.Problems, r.getName(paths[index])+" was not restored. "+r.describeError(err))
 		} else if err != nil {
-			result.Problems = append(result.Problems, r.describeError(err))
+			result.Problems = append(result.Problems, r.hideParentNames(r.describeError(err), paths[index]))
 		}
 	}
 	if restoredCount := len(values) - len(result.Problems); restoredCount == 1 && len(values) == 1 {

@@ -266,9 +266,12 @@ type Metadata struct {
 	WinnerDocumentId uint64 `protobuf:"fixed64,94,opt,name=winner_document_id,json=winnerDocumentId,proto3" json:"winner_document_id,omitempty"`
 	// From format version 4: the first file ID of a file that continued its document after that had been renamed to an
 	// ordinary name. Later versions inherit it, so it tells them from those of the renamed file.
-	BranchId      uint64 `protobuf:"fixed64,95,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BranchId uint64 `protobuf:"fixed64,95,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	// From format version 5, only in a change of a file or directory that is not stored yet: 1 plus the security_stamp
+	// that its directory had when it was created.
+	InheritedStamp int64 `protobuf:"varint,150,opt,name=inherited_stamp,json=inheritedStamp,proto3" json:"inherited_stamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -420,6 +423,13 @@ func (x *Metadata) GetBranchId() uint64 {
 	return 0
 }
 
+func (x *Metadata) GetInheritedStamp() int64 {
+	if x != nil {
+		return x.InheritedStamp
+	}
+	return 0
+}
+
 // AccessChange is one change of a security descriptor by a client. stamp and descriptor_hash identify it.
 type AccessChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -439,8 +449,10 @@ type AccessChange struct {
 	SeenSequence uint64 `protobuf:"varint,90,opt,name=seen_sequence,json=seenSequence,proto3" json:"seen_sequence,omitempty"`
 	// From format version 4: the branch IDs of the other files of the document that this gateway showed at its previous names.
 	SeparateBranchIds []uint64 `protobuf:"fixed64,91,rep,packed,name=separate_branch_ids,json=separateBranchIds,proto3" json:"separate_branch_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From format version 5, in a directory: the site whose client made the change.
+	Site          string `protobuf:"bytes,150,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccessChange) Reset() {
@@ -527,6 +539,13 @@ func (x *AccessChange) GetSeparateBranchIds() []uint64 {
 		return x.SeparateBranchIds
 	}
 	return nil
+}
+
+func (x *AccessChange) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 // Lineage describes the files that descend from one document, from format version 4.
@@ -1663,7 +1682,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x19\n" +
 	"\bwrite_id\x182 \x01(\x06R\awriteId\x12\x12\n" +
-	"\x04data\x18` \x01(\fR\x04data\"\xcc\x05\n" +
+	"\x04data\x18` \x01(\fR\x04data\"\xf6\x05\n" +
 	"\bMetadata\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x06R\x06fileId\x12\x1e\n" +
 	"\n" +
@@ -1688,7 +1707,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x15unlisted_access_stamp\x186 \x01(\x03R\x13unlistedAccessStamp\x12,\n" +
 	"\x12copied_document_id\x18P \x01(\x06R\x10copiedDocumentId\x12,\n" +
 	"\x12winner_document_id\x18^ \x01(\x06R\x10winnerDocumentId\x12\x1b\n" +
-	"\tbranch_id\x18_ \x01(\x06R\bbranchIdJ\x04\b4\x105\"\xb4\x02\n" +
+	"\tbranch_id\x18_ \x01(\x06R\bbranchId\x12(\n" +
+	"\x0finherited_stamp\x18\x96\x01 \x01(\x03R\x0einheritedStampJ\x04\b4\x105\"\xc9\x02\n" +
 	"\fAccessChange\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12'\n" +
 	"\x0fdescriptor_hash\x18\x02 \x01(\aR\x0edescriptorHash\x12#\n" +
@@ -1698,7 +1718,8 @@ const file_entry_proto_rawDesc = "" +
 	"\n" +
 	"parent_ids\x18P \x03(\x06R\tparentIds\x12#\n" +
 	"\rseen_sequence\x18Z \x01(\x04R\fseenSequence\x12.\n" +
-	"\x13separate_branch_ids\x18[ \x03(\x06R\x11separateBranchIds\"\xa3\x02\n" +
+	"\x13separate_branch_ids\x18[ \x03(\x06R\x11separateBranchIds\x12\x13\n" +
+	"\x04site\x18\x96\x01 \x01(\tR\x04site\"\xa3\x02\n" +
 	"\aLineage\x121\n" +
 	"\amembers\x18\x01 \x03(\v2\x17.sitefs.record.FileNameR\amembers\x129\n" +
 	"\vrevocations\x18\x02 \x01(\v2\x17.sitefs.record.MetadataR\vrevocations\x12b\n" +

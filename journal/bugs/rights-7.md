@@ -1,0 +1,8 @@
+# rights-7: new files missed a racing revocation on their directory
+
+- **Found by:** A model that tested access rights.
+- **Symptom:** The revoked user kept a file and a subdirectory that a cut-off office had created.
+- **Cause:** Inheritance was computed once, and never compared with the stored directory.
+- **Fix:** A create records its directory's security stamp. From format version 5 the apply function takes from it what other sites have revoked there since.
+- **Remains:** The other order: a file that is stored before a cut-off office's revocation on its directory keeps its ACL. So does one whose own site has changed the directory's ACL after the revocation was made, or that is first flushed after the revocation has arrived.
+- **Test:** `test/regression/access/new_file_misses_directory_revocation.py`.
