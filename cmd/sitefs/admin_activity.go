@@ -47,6 +47,9 @@ func runOpenFiles(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	if err := printWarnings(command, api.Status.ListEditorWarnings); err != nil {
+		return err
+	}
 	rows := []openFileRow{}
 	for _, file := range files {
 		rows = append(rows, openFileRow{OpenFile: file})

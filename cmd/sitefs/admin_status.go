@@ -112,7 +112,19 @@ func printSite(output *textOutput, site api.Site) {
 	output.printRow(slices.Concat([]any{site.Name, site.State}, figures, []any{site.Release, reportAge, protection})...)
 }
 
+// printWarnings prints on standard error what the gateway does not know about other sites.
+func printWarnings(command *cobra.Command, listWarnings func(api.Status) []string) error {
+	status, err := callGateway(command, api.GetStatus, api.Empty{})
+	for _, warning := range listWarnings(status) {
+		command.PrintErrf("Warning: %s.\n", display.Escape(warning))
+	}
+	return err
+}
+
 func runPathStatus(command *cobra.Command, path string) error {
+	if err := printWarnings(command, api.Status.ListSaveWarnings); err != nil {
+		return err
+	}
 	status, err := callGateway(command, api.GetPathStatus, api.PathRequest{Path: path})
 	if err != nil {
 		return err

@@ -11,7 +11,8 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// ListVersions returns the last 1,000 saves and deletes of a file, and its older retained versions, newest first.
+// ListVersions returns the last 1,000 saves and deletes of a file, and its older retained versions. The one that
+// the path shows comes first, and the others follow newest first.
 func (s *Service) ListVersions(ctx context.Context, request api.PathRequest) ([]api.Version, error) {
 	path, err := s.parseStoredPath(request.Path)
 	if err != nil {
@@ -34,9 +35,10 @@ type VersionRecord struct {
 // ListVersionRecords is ListVersions for a path as it is stored.
 func (s *Service) ListVersionRecords(ctx context.Context, path string) ([]VersionRecord, error) {
 	var pending []*record.Change
+	var shown *record.Version
 	if err := s.site.Replica.Read(func(view *replica.View) error {
-		key, _, err := view.LookupPath(path)
-		pending = view.GetQueue(key)
+		key, node, err := view.LookupPath(path)
+		pending, shown = view.GetQueue(key), node.Version
 		return err
 	}); err != nil {
 		return nil, err
@@ -44,6 +46,9 @@ func (s *Service) ListVersionRecords(ctx context.Context, path string) ([]Versio
 	stored, err := s.listStoredVersions(ctx, path, len(pending) > 0)
 	if err != nil {
 		return nil, err
+	}
+	if len(pending) == 0 {
+		stored = history.MoveToFront(stored, shown)
 	}
 	var versions []VersionRecord
 	err = s.site.Replica.Read(func(view *replica.View) error {

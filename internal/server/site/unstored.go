@@ -142,11 +142,7 @@ func (s *Site) FetchUnstoredFiles(ctx context.Context, siteName string) (files [
 	if err != nil {
 		return nil, time.Time{}, fmt.Errorf("list the stored drafts of site %q: %w", siteName, err)
 	}
-	var storedBefore int64
-	if last.GetTime() > stored.Time {
-		// The margin covers the time between a status's reading of the backlog and of the clock.
-		storedBefore = last.Time - last.OldestPendingAgeNanoseconds - min(last.OldestPendingAgeNanoseconds, int64(time.Second))
-	}
+	storedBefore := stored.ComputeStoredTime(last)
 	for _, file := range stored.UnstoredFiles {
 		isInDraft := slices.ContainsFunc(drafts, func(draft *record.EntryHeader) bool {
 			return draft.Path == file.Path && draft.Head.User == file.User && draft.Head.SaveTime == file.SaveTime

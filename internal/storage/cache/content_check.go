@@ -113,15 +113,27 @@ func RunContentCheck(ctx context.Context, runtime platform.Runtime, store, bucke
 	}
 	reads := planCheckReads(manifest, check.Ranges)
 	return platform.ForEach(ctx, runtime, len(reads), parallelCheckReadCount, func(ctx context.Context, index int) error {
-		first := reads[index].members[0]
-		object, err := store.Get(ctx, record.FormatPackKey(first.PackId), objectstore.GetOptions{Offset: first.Offset, Length: reads[index].size})
-		for _, chunk := range reads[index].members {
-			if err == nil {
-				_, err = chunker.DecodeChunk(object.Body, first.Offset, chunk)
-			}
+		key, options := locateCheckRead(reads[index])
+		object, err := store.Get(ctx, key, options)
+		if err != nil {
+			return err
 		}
-		return err
+		return verifyCheckRead(reads[index], object)
 	})
+}
+
+func locateCheckRead(read *chunkRequest) (key string, options objectstore.GetOptions) {
+	first := read.members[0]
+	return record.FormatPackKey(first.PackId), objectstore.GetOptions{Offset: first.Offset, Length: read.size}
+}
+
+func verifyCheckRead(read *chunkRequest, object objectstore.Object) error {
+	for _, chunk := range read.members {
+		if _, err := chunker.DecodeChunk(object.Body, read.members[0].Offset, chunk); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // readCheckedManifest also verifies the inline chunks.

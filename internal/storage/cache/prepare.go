@@ -45,11 +45,14 @@ func (c *Cache) prepare(ctx context.Context, content, deltaBase *record.Content,
 		}
 		local = &localContent{extents: extentList{{size: stored.Size, base: stored}}}
 	}
-	// A second round is needed only if a cached manifest turns out to differ from the stored one, or a source fails its check.
-	for isSpeculative := true; ; isSpeculative = false {
+	// Another round is needed only if a cached manifest turns out to differ from the stored one, or a check fails.
+	for isSpeculative, reusesRewritten := true, true; ; isSpeculative = false {
 		bases, err := c.loadBases(ctx, local, deltaBase, isSpeculative)
 		if err != nil {
 			return nil, payload, err
+		}
+		if reusesRewritten {
+			bases.rewritten = &rewrittenSet{isUsed: map[*record.Chunk]bool{}}
 		}
 		manifest, newPayload, err := c.prepareLocal(ctx, local, bases, payload, onSent)
 		if err != nil {
@@ -58,6 +61,7 @@ func (c *Cache) prepare(ctx context.Context, content, deltaBase *record.Content,
 		if c.confirmBases(ctx, bases, manifest) {
 			return manifest, newPayload, nil
 		}
+		reusesRewritten = reusesRewritten && bases.rewritten.confirm(ctx)
 	}
 }
 
@@ -94,6 +98,9 @@ func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases bas
 		finish = func(err error) error {
 			if err == nil {
 				bases.sources.startCheck(ctx, manifest)
+				if bases.rewritten != nil {
+					c.startRewrittenCheck(ctx, bases)
+				}
 			}
 			return packs.finish(err, func(packIDs [][]byte) {
 				if onSent != nil && c.confirmBases(ctx, bases, manifest) {
@@ -102,12 +109,17 @@ func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases bas
 			})
 		}
 	}
+	isUnusable := bases.collectUnusableChunks()
 	err := source.split(ctx, func(next piece) error {
 		key := slab.Key(next.chunk.Hash)
-		if next.data != nil || next.isPrehashed {
+		hasBytes := next.data != nil || next.isPrehashed
+		if hasBytes {
 			checksums[key] = next.checksums
 		}
-		if existing := known[key]; existing != nil {
+		if existing := known[key]; existing != nil && (!hasBytes || !isUnusable[existing]) {
+			if hasBytes && bases.rewritten != nil {
+				bases.rewritten.isUsed[existing] = true
+			}
 			manifest.Chunks = append(manifest.Chunks, existing)
 			c.reusedBytes.Add(existing.Size)
 			return nil

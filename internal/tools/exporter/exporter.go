@@ -23,6 +23,7 @@ const (
 	KindDamaged   = "damaged"
 	KindOccupied  = "occupied"
 	KindFailed    = "failed"
+	KindUnstored  = "unstored"
 	KindShortened = "shortened"
 )
 
@@ -171,6 +172,9 @@ func (e *Exporter) Run(ctx context.Context) (err error) {
 		}
 		e.updateProgress(func(progress *Progress) { progress.UnchangedCount = first.UnchangedCount })
 	}
+	if err := e.checkListings(ctx); err != nil {
+		return err
+	}
 	return e.setDirectoryTimes(ctx)
 }
 
@@ -187,6 +191,9 @@ func (e *Exporter) loadVolume(ctx context.Context) (err error) {
 		e.updateProgress(func(progress *Progress) { progress.Position = volume.Index.Position() })
 	}
 	if e.start, err = volume.FindNode(e.config.Path); err != nil {
+		return err
+	}
+	if err := e.reportUnstoredChanges(ctx); err != nil {
 		return err
 	}
 	return e.walk(ctx, func(node *stored.Node, isShortened bool) error {

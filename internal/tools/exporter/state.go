@@ -37,6 +37,10 @@ func (e *Exporter) announceWrite(path string, exported *record.ExportedPath, wri
 	if err != nil {
 		return err
 	}
+	return e.syncState()
+}
+
+func (e *Exporter) syncState() error {
 	if err := e.config.State.Sync(); err != nil {
 		return fmt.Errorf("%w: sync: %w", errState, err)
 	}
@@ -94,11 +98,30 @@ func (e *Exporter) makeDirectory(ctx context.Context, path string) error {
 			return cmp.Or(err, errOccupied)
 		}
 	}
-	isNew, err := e.config.Destination.MakeDirectory(ctx, path)
-	if err != nil || !isNew && !exported.GetIsDirectory() {
+	if exported.GetIsDirectory() {
+		err = e.setRecord(path, &record.ExportedPath{IsDirectory: true, PassId: e.passID})
+	} else {
+		err = e.announceDirectory(ctx, path)
+	}
+	if err == nil {
+		_, err = e.config.Destination.MakeDirectory(ctx, path)
+	}
+	return err
+}
+
+// announceDirectory durably records a directory that does not exist yet, so that a later run knows it as its own.
+func (e *Exporter) announceDirectory(ctx context.Context, path string) error {
+	objectPath := path
+	if !e.config.Destination.NeedsParents() {
+		objectPath += "/"
+	}
+	if info, err := e.config.Destination.Stat(ctx, objectPath); err != nil || info.Fingerprint != "" {
 		return err
 	}
-	return e.setRecord(path, &record.ExportedPath{IsDirectory: true, PassId: e.passID})
+	if err := e.setRecord(path, &record.ExportedPath{IsDirectory: true, PassId: e.passID}); err != nil {
+		return err
+	}
+	return e.syncState()
 }
 
 // removeObsolete counts the recorded paths that the last pass did not find, and deletes them if asked

@@ -26,9 +26,9 @@ type fixture struct {
 	local, remote *smbclient.Client
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T, gatewayConfig ...string) *fixture {
 	t.Parallel()
-	running := clustertest.Launch(t, cluster.Options{BinaryDirectory: binaryDirectory, NoDelay: true, SiteCount: 2, StoreNodeCount: 1})
+	running := clustertest.Launch(t, cluster.Options{BinaryDirectory: binaryDirectory, NoDelay: true, SiteCount: 2, StoreNodeCount: 1, GatewayConfig: gatewayConfig})
 	site := running.Description().Sites[0]
 	f := &fixture{startBrowser(t, site), running, running.NewClient(0), running.NewClient(1)}
 	f.logIn(readToken(t, site))

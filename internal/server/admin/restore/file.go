@@ -199,7 +199,7 @@ func (j *Job) findTarget(ctx context.Context, t task) (history.Version, error) {
 	parent := t.parent.past
 	switch {
 	case j.Request.VersionID != "":
-		return j.findVersionByID(ctx, t.child)
+		return j.findVersionByID(ctx, t.child, t.child.GetEntry(t.parent.lineage.GetLive()).GetVersion())
 	case j.Request.User != "":
 		return j.findVersionBeforeUser(ctx, t.child)
 	case t.isRequestedPath:
@@ -208,8 +208,9 @@ func (j *Job) findTarget(ctx context.Context, t task) (history.Version, error) {
 	return j.History.FindVersion(ctx, t.child.GetEntry(parent), j.Request.At)
 }
 
-func (j *Job) findVersionByID(ctx context.Context, child *history.Child) (history.Version, error) {
+func (j *Job) findVersionByID(ctx context.Context, child *history.Child, current *record.Version) (history.Version, error) {
 	versions, err := j.History.ListFileVersions(ctx, child)
+	versions = history.MoveToFront(versions, current)
 	index := slices.IndexFunc(versions, func(version history.FileVersion) bool {
 		return api.FormatID(version.SaveId) == j.Request.VersionID && !version.IsTombstone
 	})
