@@ -18,7 +18,7 @@ def run_test(cluster):
     site.drain_saves()
     for _ in range(2):  # MinIO lists nothing beneath the delete marker, which export must report.
         result = site.run_command("export", "--delete", "s3://firm-backup/files")
-        findings = [line for line in result.stdout.splitlines() if not line.startswith("Files:")]
+        findings = [line for line in result.stdout.splitlines() if not line.startswith(("Files:", "sitefs:"))]
         expected = (0, []) if IS_CONTROL else (3, [True])
         check_equal((result.returncode, ["listings omit" in line for line in findings]), expected, "the exit status and the findings of export")
     check_equal(cluster.send_request("GET", f"/firm-backup/files/{directory}/index.xml")[0], 200, "the HTTP status of the new file")
