@@ -98,7 +98,7 @@ type NameState struct {
 	RecentUntil  int64  `protobuf:"varint,6,opt,name=recent_until,json=recentUntil,proto3" json:"recent_until,omitempty"`
 	// When the last local save was acknowledged.
 	LocalSaveTime int64 `protobuf:"varint,8,opt,name=local_save_time,json=localSaveTime,proto3" json:"local_save_time,omitempty"`
-	// How many versions with new data have arrived since the last use, and the data ID of the latest.
+	// unopened_count is 4 or more if the name has no subscription. Only df049876 sets unopened_data_id.
 	UnopenedCount  uint32 `protobuf:"varint,72,opt,name=unopened_count,json=unopenedCount,proto3" json:"unopened_count,omitempty"`
 	UnopenedDataId uint64 `protobuf:"fixed64,73,opt,name=unopened_data_id,json=unopenedDataId,proto3" json:"unopened_data_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
