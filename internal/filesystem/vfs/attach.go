@@ -33,6 +33,8 @@ type selection struct {
 
 	// mayStayPinned allows attach to give a pinned handle no session, although options ask for one.
 	mayStayPinned bool
+	// isForRemoval says that the handle deletes its stream, and reads no more.
+	isForRemoval bool
 	// mayAwaitOverwrite allows attach to return with overwriteStart set, and nothing attached.
 	mayAwaitOverwrite bool
 	overwriteStart    *overwriteStart
@@ -240,7 +242,11 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 			return b, nil, nil
 		}
 	}
-	isOwnLineage := func(other *snapshot) bool { return pinned == nil || reader.mayMoveTo(other.version) }
+	isOwnLineage := func(other *snapshot) bool {
+		// A delete on an older version would lose the merge with this site's later write.
+		isRemovable := s.isForRemoval && (other.isLocalSave() || !reader.reads.hasStarted)
+		return pinned == nil || isRemovable || reader.mayMoveTo(other.version)
+	}
 	var chosen *snapshot
 	dirty := h.volume.findCurrentBranch(file, h.stream, shown.Version, needsSession)
 	readsWrites := needsSession || dirty != nil && (dirty.isBeingCreated(h.stream) || h.mayFollowCreator(dirty))

@@ -114,6 +114,9 @@ func (h *fileHandle) prepareStreamEdit(ctx context.Context) error {
 
 // removeStream also drops the unflushed changes of the stream. It needs the operationLock.
 func (h *fileHandle) removeStream(ctx context.Context) error {
+	if err := h.attach(&selection{options: DataOptions{ShareWorkingCopy: true}, isForRemoval: true}); err != nil {
+		return err
+	}
 	if err := h.prepareStreamEdit(ctx); err != nil {
 		return err
 	}

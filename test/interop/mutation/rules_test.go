@@ -166,7 +166,7 @@ var mutations = map[string]mutation{
 		{"filesystem/conflict/verdict.go", " && !deleted.IsConflictCopy", ""},
 	}},
 	"a conflict copy grants only what the file grants": {"exactly its owner", []edit{
-		{"replication/replica/copy_access.go", "metadata.SecurityDescriptor = merge.Restrict(", "_ = merge.Restrict("},
+		{"replication/replica/copy_access.go", "metadata.SecurityDescriptor = merge.RestrictWithInheritance(", "_ = merge.RestrictWithInheritance("},
 		{"filesystem/namespace/resolve.go", "result.Metadata = restrictConflictCopy(", "_ = restrictConflictCopy("},
 		{"filesystem/merge/identity.go", ", metadata.GetCopiedDocumentId()", ""},
 	}},
