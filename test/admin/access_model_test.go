@@ -164,6 +164,8 @@ type accessModel struct {
 	browsers     []*portaltest.Client
 	projects     []*modelProject
 	nameCount    int
+	// completions run once the changes of a round are stored.
+	completions []func()
 }
 
 func (m *accessModel) newName() string {
@@ -248,30 +250,31 @@ func (m *accessModel) changeProject(p *modelProject) {
 		m.recordStep(p, "restore on the page")
 		m.restoreOnPage(p, false)
 	default:
-		m.deleteAndRestore(p, users)
+		m.completions = append(m.completions, m.deleteAndRestore(p, users))
 	}
 }
 
-// deleteAndRestore changes the members and the path of the directory while the document is deleted.
-func (m *accessModel) deleteAndRestore(p *modelProject, members userSet) {
+// deleteAndRestore changes the members and the path of the directory while the document is deleted. The result restores it.
+func (m *accessModel) deleteAndRestore(p *modelProject, members userSet) func() {
 	oldPath, oldMembers, oldReaders := p.getPath(), p.members, p.readers
 	m.local.remove(oldPath)
 	m.local.setMembers(p, members)
 	p.directory = m.newName()
 	m.local.rename(path.Dir(oldPath), p.directory)
 	m.recordStep(p, "delete, members %v, rename, restore on the page", members.listNames())
-	m.requireExit(0, 0, "drain")
-	m.checkHistory(p, path.Dir(oldPath), oldReaders&members)
-	for index, browser := range m.browsers {
-		if members&(1<<index) == 0 {
-			require.Empty(m.t, browser.Get("/files", "path", oldPath).ListDownloads(), m.describe(p))
+	return func() {
+		m.checkHistory(p, path.Dir(oldPath), oldReaders&members)
+		for index, browser := range m.browsers {
+			if members&(1<<index) == 0 {
+				require.Empty(m.t, browser.Get("/files", "path", oldPath).ListDownloads(), m.describe(p))
+			}
 		}
-	}
-	m.restoreOnPage(p, true)
-	if !p.isProtected { // A grant that the document lacked before the delete has not been missed.
-		p.readers &^= oldMembers &^ oldReaders
-	} else if oldMembers&^members != 0 {
-		p.readers &= members
+		m.restoreOnPage(p, true)
+		if !p.isProtected { // A grant that the document lacked before the delete has not been missed.
+			p.readers &^= oldMembers &^ oldReaders
+		} else if oldMembers&^members != 0 {
+			p.readers &= members
+		}
 	}
 }
 
@@ -355,7 +358,7 @@ func (m *accessModel) checkProjects() {
 
 // TestEffectiveAccessMatchesModel finds leaks and silent lockouts, through SMB, history and the portal.
 func TestEffectiveAccessMatchesModel(t *testing.T) {
-	const projectCount, roundCount = 16, 12
+	const projectCount, roundCount = 24, 8
 	users := fmt.Sprintf("smb.users = [{name = 'bob', nt_hash = '%[1]x'}, {name = 'carol', nt_hash = '%[1]x'}]", auth.HashPassword(password))
 	f := newPortalFixture(t, 2, users)
 	m := &accessModel{portalFixture: f, random: rand.New(rand.NewPCG(*accessSeed, 0)), browser: f.logOn(0, "alice")}
@@ -376,12 +379,16 @@ func TestEffectiveAccessMatchesModel(t *testing.T) {
 		m.recordStep(p, "members %v", p.members.listNames())
 	}
 	for round := range roundCount {
-		if m.checkProjects(); round%5 == 3 {
-			m.raceRevocations(1 - round/5)
+		if m.checkProjects(); round%3 == 2 {
+			m.raceRevocations(1 - round/3)
 			continue
 		}
 		for _, p := range m.projects {
 			m.changeProject(p)
+		}
+		m.requireExit(0, 0, "drain")
+		for ; len(m.completions) > 0; m.completions = m.completions[1:] {
+			m.completions[0]()
 		}
 	}
 	m.checkProjects()

@@ -96,6 +96,7 @@ func (j *Job) tryRestoreFile(ctx context.Context, t task, collectionSequence uin
 	}
 	if namespace.IsLive(current) {
 		draft.Metadata.FileId = cmp.Or(current.Metadata.GetFileId(), draft.Metadata.FileId)
+		draft.Metadata.CopiedDocumentId, draft.Metadata.WinnerDocumentId = current.Metadata.GetCopiedDocumentId(), current.Metadata.GetWinnerDocumentId()
 	}
 	return item, j.replaceFile(parent, child, current, draft, collectionSequence)
 }
@@ -117,7 +118,8 @@ func describeUnstoredSource(arrival *record.Version) string {
 func NewDraft(version *record.Version, name, user string) *record.Version {
 	metadata := &record.Metadata{}
 	proto.Merge(metadata, version.Metadata)
-	metadata.DocumentId = 0
+	// Its descriptor comes from the present one. As a new member of a lineage it would get an earlier one.
+	metadata.DocumentId, metadata.CopiedDocumentId, metadata.WinnerDocumentId = 0, 0, 0
 	metadata.FileId, metadata.ChangeTime = platform.NewID(platform.System{}), namespace.ConvertToFileTime(time.Now().UnixNano())
 	return &record.Version{Name: name, User: user, Metadata: metadata, Content: version.Content, Streams: version.Streams}
 }
