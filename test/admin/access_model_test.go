@@ -375,7 +375,8 @@ func TestEffectiveAccessMatchesModel(t *testing.T) {
 	for _, p := range m.projects { // The first version keeps the default ACL, whose entries are explicit.
 		m.local.saveInStyle(p, "in place", "second")
 		m.local.setDACL(p.getPath(), false, listGrants(allModelUsers, security.ACEInherited))
-		m.local.setMembers(p, m.drawUsers()|m.drawUsers())
+		members := m.drawUsers()
+		m.local.setMembers(p, members|m.drawUsers())
 		m.recordStep(p, "members %v", p.members.listNames())
 	}
 	for round := range roundCount {
