@@ -38,6 +38,8 @@ type branch struct {
 	// draft of each of streams, and each of those succeeds its head.
 	flushed   *record.Draft
 	flushedBy *fileHandle
+	// draftSeries is not recorded, because two copies of the journal could otherwise continue one series.
+	draftSeries namespace.DraftSeries
 	// flushedChange describes the data of flushed.
 	flushedChange dataChange
 	// flushedOverwriter is set while the draft contains an overwrite by that client.

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -115,7 +116,8 @@ func (v *Volume) recoverSave(save interruptedSave) error {
 	return v.update(func(t *transaction) error { return t.recoverDeferredDescriptor(save.draft) })
 }
 
-// recoverDraft saves draft, or makes it a conflict copy if another edit has taken its name since it was flushed.
+// recoverDraft saves draft, or makes it a conflict copy if another edit has taken its name since it was flushed. It
+// discards a draft of which the name has a later state.
 func (t *transaction) recoverDraft(draft *record.Draft) error {
 	directoryID, version := t.ResolveDirectoryID(draft.DirectoryId), namespace.CopyVersion(draft.Version)
 	found, err := t.volume.avoidDistinctName(t.View, directoryID, version.Name)
@@ -123,19 +125,47 @@ func (t *transaction) recoverDraft(draft *record.Draft) error {
 		return err
 	}
 	shown := found.shown
+	if namespace.ContinuesDraft(namespace.GetLastLive(shown.Version), version) {
+		return nil
+	}
 	if found.name != version.Name {
 		version.Name = found.name
 		draft = proto.CloneOf(draft)
 		draft.Version.Name = found.name
 	}
 	hasOtherEdit := namespace.IsLive(shown.Version) && !t.volume.haveSameData(shown.Version, draft.Base) && !t.volume.haveSameData(shown.Version, version)
-	if hasOtherEdit && draft.IsDataModified && shown.Version.SaveTime > version.SaveTime && !namespace.IsDisposable(version.Name, version) {
+	isReplaced := shown.Version.GetSaveTime() > version.SaveTime && (hasOtherEdit || t.volume.mayEndDraft(shown, draft))
+	if isReplaced && draft.IsDataModified && !namespace.IsDisposable(version.Name, version) {
 		version.Site = t.volume.config.Replica.Site()
-		err = t.keepUnmerged(replacement{decodeClient(draft.Client), directoryID, version, replacesState})
-	} else {
-		_, err = t.saveFile(draft)
+		return t.keepUnmerged(replacement{decodeClient(draft.Client), directoryID, version, replacesState})
+	}
+	saved, err := t.saveFile(draft)
+	if err == nil {
+		t.MarkRecoveredDraft(saved.version)
 	}
 	return err
+}
+
+// mayEndDraft reports whether shown, which is later than draft, may be a rollback or a removal by the writer of draft that
+// the journal lacks.
+func (v *Volume) mayEndDraft(shown replica.Node, draft *record.Draft) bool {
+	tracker, last := v.config.Recovery.Continuity, namespace.GetLastLive(shown.Version)
+	isJournalComplete := tracker != nil && tracker.IsContinuous() && !tracker.IsReplica()
+	isOtherFile := draft.IsNew && !merge.IsSameDocument(last.GetMetadata(), draft.Version.Metadata)
+	return !isJournalComplete && !isOtherFile && !shown.IsPending && shown.Version.GetSite() == v.config.Replica.Site() &&
+		!v.haveSameData(shown.Version, draft.Version)
+}
+
+// rebaseOnPublishedState returns draft as an edit of what key shows if that is an earlier state of draft, which another
+// copy of the journal has published. Otherwise it returns draft.
+func (t *transaction) rebaseOnPublishedState(key namespace.Key, draft *record.Draft) (*record.Draft, error) {
+	shown, err := t.Lookup(key)
+	if err != nil || !namespace.ContinuesDraft(draft.Version, shown.Version) {
+		return draft, err
+	}
+	rebased := copyDraft(draft)
+	rebased.Base, rebased.FirstBase, rebased.IsNew, rebased.IsDataModified = shown.Version, nil, false, true
+	return rebased, nil
 }
 
 func (v *Volume) retryRecovery(_ context.Context, save interruptedSave) (isDone bool) {

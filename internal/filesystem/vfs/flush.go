@@ -168,7 +168,8 @@ func (c *commit) describeDraft(h *fileHandle, sealed *record.Version, changesDat
 		c.author, c.draft, c.change = b.flushedBy, copyDraft(b.flushed), b.flushedChange
 	}
 	draft, client := c.draft, c.author.client
-	draft.Id, draft.Client, draft.Version = platform.NewID(v.config.Runtime), encodeClient(client), sealed
+	draft.Id = b.draftSeries.AssignSaveID(b.flushed.GetVersion(), platform.NewID(v.config.Runtime))
+	draft.Client, draft.Version = encodeClient(client), sealed
 	draft.Base, draft.WasBaseRecent, draft.IsNew = b.base.version, b.base.isRecent, b.isNew
 	draft.IsDataModified = draft.IsDataModified || changesData || b.isNew
 	// The save ID and time are fixed here, so that recovery repeats the same save.

@@ -107,6 +107,9 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 	}
 	version := namespace.CopyVersion(draft.Version)
 	key := namespace.NewKey(t.ResolveDirectoryID(draft.DirectoryId), version.Name)
+	if draft, err = t.rebaseOnPublishedState(key, draft); err != nil {
+		return nil, err
+	}
 	if !draft.IsNew && !draft.IsDataModified {
 		version.DataId = namespace.GetDataID(draft.Base)
 		version.LineId = draft.Base.LineId

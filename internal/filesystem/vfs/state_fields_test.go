@@ -37,8 +37,8 @@ var stateFields = map[string]statefields.Fields{
 		Recorded: "streams base isNew metadata deferredMetadata header isOvertaken flushed deleted recoveryID plannedSaveID plannedSessionID " +
 			"flushedBy flushedChange flushedOverwriter hasDelayedAppend firstFlushTime useTime",
 		Derived: "volume node referenceCount hasTimer",
-		// These only delay a version or spare a sync.
-		Reset: "publications isSynced",
+		// These only delay a version or spare a sync. A new draftSeries can only add a conflict copy.
+		Reset: "publications isSynced draftSeries",
 	},
 	"vfs.dataChange":       {Recorded: "written isAppend isClosed"},
 	"vfs.exclusion":        {Recorded: "holder offset length isShareMode useTime guarded isFlushed", Derived: "isUnclaimed"},

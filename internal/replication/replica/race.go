@@ -29,6 +29,9 @@ func FindRace(queue []*record.Change, entry *record.Entry) (race merge.Race, exi
 	if dataID, exists := FindUndoneRename(queue); exists && race.Remote.DocumentID == race.Local.DocumentID {
 		race.Local.UneditedDataIDs, race.Local.IsConfirmation = []uint64{dataID}, true
 	}
+	if shared := FindSharedDraft(queue, head); shared != nil {
+		race.Base = describeState(shared)
+	}
 	// The remote change may build on a save of queue whose put this gateway has not seen succeed.
 	for _, change := range queue {
 		if file := change.GetFile(); !file.IsMetadataOnly && !file.IsConflictCopy && file.Version.SaveId == race.Remote.DataID {

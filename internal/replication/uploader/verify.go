@@ -1,6 +1,7 @@
 package uploader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,7 +28,8 @@ const parallelCopyReadCount = 16
 // for saves of queue whose put committed without this gateway learning of it. It retires those.
 func (u *upload) verifyNotStored(queue []*record.Change, entry *record.Entry) error {
 	first := queue[0].GetFile()
-	versionCount, hasReachedBase := 0, false
+	versionCount, hasReachedBase, isOutdatedDraft := 0, false, false
+	var sharedDraft *record.Version
 	for stored, err := range history.ReadEntries(u.runContext, u.config.Runtime, u.config.Store, u.task.key, entry.VersionId) {
 		if errors.Is(err, record.ErrCorrupt) {
 			continue
@@ -47,6 +49,10 @@ func (u *upload) verifyNotStored(queue []*record.Change, entry *record.Entry) er
 				})
 			}
 		}
+		for _, version := range slices.Concat([]*record.Version{header.Head}, header.History) {
+			sharedDraft = cmp.Or(sharedDraft, replica.FindSharedDraft(queue, version))
+			isOutdatedDraft = isOutdatedDraft || replica.EndsWithOutdatedDraft(queue, version)
+		}
 		versionCount++
 		hasReachedBase = header.ParentSaveId == first.BaseSaveId || header.Generation <= first.SeenGeneration+1
 		if hasReachedBase || versionCount == maxVerifiedVersions {
@@ -58,7 +64,30 @@ func (u *upload) verifyNotStored(queue []*record.Change, entry *record.Entry) er
 	}
 	u.isHistoryIncomplete = !hasReachedBase
 	u.lastVerifiedID = queue[len(queue)-1].Id
-	return nil
+	if sharedDraft == nil && !isOutdatedDraft {
+		return nil
+	}
+	err := u.reconcile(func(r *replica.Reconciliation) error { return u.settleDraft(r, queue, sharedDraft) })
+	if err != nil {
+		u.lastVerifiedID = 0
+	}
+	return err
+}
+
+// settleDraft makes sharedDraft the base of the verified queue. If it is nil, the queue ends with an outdated draft, which
+// becomes a conflict copy because no stored version is known to contain it.
+func (u *upload) settleDraft(r *replica.Reconciliation, verified []*record.Change, sharedDraft *record.Version) (err error) {
+	queue := r.GetQueue(u.task.key)
+	switch {
+	case len(queue) == 0 || queue[0].Id != verified[0].Id: // A client's change has superseded it.
+	case sharedDraft != nil:
+		r.SetSharedDraft(queue[0], sharedDraft)
+	case len(queue) > len(verified):
+		u.lastVerifiedID = 0
+	default:
+		_, err = u.moveToConflictName(r, queue)
+	}
+	return err
 }
 
 // countStoredAsCopy returns the number of replayed changes of queue if conflict copies have held all of their saves, or 0.

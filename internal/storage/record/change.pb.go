@@ -269,8 +269,10 @@ type FileChange struct {
 	IsContested bool `protobuf:"varint,130,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"`
 	// In the first superseded change of a name: the number of puts to its history that other sites have won.
 	LostHistoryPutCount uint32 `protobuf:"varint,131,opt,name=lost_history_put_count,json=lostHistoryPutCount,proto3" json:"lost_history_put_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Recovery has made the version of a draft, whose writer may have gone on with another copy of the journal.
+	IsRecoveredDraft bool `protobuf:"varint,140,opt,name=is_recovered_draft,json=isRecoveredDraft,proto3" json:"is_recovered_draft,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FileChange) Reset() {
@@ -485,6 +487,13 @@ func (x *FileChange) GetLostHistoryPutCount() uint32 {
 	return 0
 }
 
+func (x *FileChange) GetIsRecoveredDraft() bool {
+	if x != nil {
+		return x.IsRecoveredDraft
+	}
+	return false
+}
+
 // LocalWrite is a journal record that sets or deletes a key of the gateway's local state.
 type LocalWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -554,7 +563,8 @@ const file_change_proto_rawDesc = "" +
 	"\x04file\x18\x05 \x01(\v2\x19.sitefs.record.FileChangeH\x00R\x04file\x12T\n" +
 	"\x13directory_operation\x18\x06 \x01(\v2!.sitefs.record.DirectoryOperationH\x00R\x12directoryOperation\x12/\n" +
 	"\x06report\x18\a \x01(\v2\x15.sitefs.record.ReportH\x00R\x06reportB\x06\n" +
-	"\x04kind\"\xf5\t\n" +
+	"\x04kind\"\xa4\n" +
+	"\n" +
 	"\n" +
 	"FileChange\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
@@ -586,7 +596,8 @@ const file_change_proto_rawDesc = "" +
 	"\x0flost_name_count\x18b \x01(\rR\rlostNameCount\x124\n" +
 	"\x16awaits_stream_transfer\x18n \x01(\bR\x14awaitsStreamTransfer\x12\"\n" +
 	"\fis_contested\x18\x82\x01 \x01(\bR\visContested\x124\n" +
-	"\x16lost_history_put_count\x18\x83\x01 \x01(\rR\x13lostHistoryPutCount\"\x9f\x01\n" +
+	"\x16lost_history_put_count\x18\x83\x01 \x01(\rR\x13lostHistoryPutCount\x12-\n" +
+	"\x12is_recovered_draft\x18\x8c\x01 \x01(\bR\x10isRecoveredDraft\"\x9f\x01\n" +
 	"\bSaveStep\x12\x19\n" +
 	"\x15SAVE_STEP_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSAVE_STEP_WRITE\x10\x01\x12\x1d\n" +
