@@ -4,6 +4,7 @@
 - **Symptom:** A program flushed a page under an exclusive share mode or lock. The primary was then isolated, and the program rolled back and closed there. Every office ended with the uncommitted page, without a copy or report.
 - **Cause:** The standby's takeover published the draft. The rollback equalled its base, so it counted as no edit. Nothing recorded that the stored head was an earlier state of the same draft.
 - **Fix:** The states of one draft in one process have save IDs that are 2^40 apart (`namespace.DraftSeries`). If a pending save and a stored version belong to one series, the earlier is the base of the merge (`replica.FindSharedDraft`). The search of a replayed queue also finds that state in the history, so a colleague's edit of the published draft conflicts with the rollback.
-- **Cost:** No format change. Two unrelated versions of a name look related with a probability of 2^-40.
-- **Remains:** The draft is visible until the primary returns. A restart begins a new series, since two members could otherwise continue the same one. So a rollback by a reclaimed handle still gives way to a draft from before that restart, if another copy of the journal has published it first. The same holds for drafts that df049876 has flushed.
-- **Tests:** `TestPublishedDraftGivesWayToItsSuccessor`, `pairs/split_replaces_completed_save_by_its_first_flush.py`, `pairs/split_undoes_locked_rollback.py`.
+  A restart begins a new series, since two members could otherwise continue the same one; the draft and its change list the earlier series (`earlier_series_ids`).
+- **Cost:** Optional fields in the journal, and none in the bucket. Two unrelated versions of a name look related with a probability of 2^-40.
+- **Remains:** The draft is visible until the primary returns. A rollback that df049876 has accepted has no such record, and still gives way.
+- **Tests:** `TestPublishedDraftGivesWayToItsSuccessor`, `TestPublishedDraftGivesWayToTheRollbackOfAReclaimedHandle`, `pairs/split_replaces_completed_save_by_its_first_flush.py`, `pairs/split_undoes_locked_rollback.py`.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
 )
 
 // hiddenFlushScript leaves A in an update of f, and backs up its disk after the first flush.
@@ -53,6 +55,34 @@ func TestOldDiskKeepsADraftWithoutASuccessorAsACopy(t *testing.T) {
 	}
 }
 
+// publishFromBackup lets the backup of A publish its draft, runs script, and starts A from its present disk.
+func publishFromBackup(c *cluster, script string) {
+	g := c.gateways[0]
+	standby := g.backup
+	c.runScript("A back-up")
+	primary := g.backup
+	g.backup = standby
+	c.runScript("A restore; A heal; tree => f=ab23456789; " + script + "; sync")
+	g.backup = primary
+	c.runScript("A restore; A wait-ready")
+}
+
+func TestPublishedDraftGivesWayToTheRollbackOfAReclaimedHandle(t *testing.T) {
+	for _, ending := range []string{"A close h", "A flush h"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, true)
+			c.runScript("share f 0123456789; A open h f write; A lock h 0 10; A store-record h; A write-at h 0 ab; A flush h; A back-up; A kill")
+			recovered := c.gateways[0].takeHandle(t)
+			require.NoError(t, recovered.Err)
+			recovered.RestoreLock(0, 10)
+			c.gateways[0].handles["h"] = recovered.Handle
+			c.runScript("A partition; wait 1s; A write-at h 0 01; " + ending)
+			publishFromBackup(c, "sync")
+			c.runScript("tree => f=0123456789")
+		})
+	}
+}
+
 // The backup stands for the standby of a split pair, and the original disk for its isolated primary.
 func TestPublishedDraftGivesWayToItsSuccessor(t *testing.T) {
 	unpublished := draftEnding{"unclosed rollback", "A write-at h 0 01; A flush h", "0123456789"}
@@ -65,15 +95,9 @@ func TestPublishedDraftGivesWayToItsSuccessor(t *testing.T) {
 			t.Run(ending.name+", "+meanwhile.script, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					c := startCluster(t, true)
-					g := c.gateways[0]
 					c.runScript(hiddenFlushScript + "; A partition; wait 1s; " + ending.script)
-					standby := g.backup
-					c.runScript("A back-up")
-					primary := g.backup
-					g.backup = standby
-					c.runScript("A restore; A heal; tree => f=ab23456789; " + meanwhile.script + "; sync")
-					g.backup = primary
-					c.runScript("A restore; A wait-ready; tree => " + fmt.Sprintf(meanwhile.tree, ending.content))
+					publishFromBackup(c, meanwhile.script)
+					c.runScript("tree => " + fmt.Sprintf(meanwhile.tree, ending.content))
 				})
 			})
 		}

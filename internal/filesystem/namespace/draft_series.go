@@ -1,6 +1,10 @@
 package namespace
 
-import "sitefs/internal/storage/record"
+import (
+	"slices"
+
+	"sitefs/internal/storage/record"
+)
 
 // The successive states of one draft in one process form a series, which ends when a state becomes a version. Each
 // state replaces the one before. Their save IDs are draftSaveIDStep apart, modulo 2^64, so a second copy of the
@@ -30,11 +34,24 @@ func (s *DraftSeries) AssignSaveID(previous *record.Version, randomID uint64) ui
 }
 
 // ContinuesDraft reports whether later and earlier are states of one draft, of which later has replaced earlier.
-// Either may be nil.
-func ContinuesDraft(later, earlier *record.Version) bool {
+// Either may be nil. earlierSeriesIDs is record.Draft.earlier_series_ids of later.
+func ContinuesDraft(later, earlier *record.Version, earlierSeriesIDs ...uint64) bool {
 	if !IsLive(later) || !IsLive(earlier) || later.ConflictOf != "" || earlier.ConflictOf != "" {
 		return false
 	}
-	distance := later.SaveId - earlier.SaveId
-	return distance != 0 && distance%draftSaveIDStep == 0 && distance/draftSaveIDStep < maxDraftSeriesLength
+	isAtOrAfterEarlier := func(saveID uint64) bool {
+		distance := saveID - earlier.SaveId
+		return distance%draftSaveIDStep == 0 && distance/draftSaveIDStep < maxDraftSeriesLength
+	}
+	return later.SaveId != earlier.SaveId && (isAtOrAfterEarlier(later.SaveId) || slices.ContainsFunc(earlierSeriesIDs, isAtOrAfterEarlier))
+}
+
+// ListEarlierSeriesIDs returns record.Draft.earlier_series_ids for next, which replaces previous. previous may be nil.
+func ListEarlierSeriesIDs(previous *record.Draft, next *record.Version) []uint64 {
+	const maxCount = 64
+	ids := previous.GetEarlierSeriesIds()
+	if previous != nil && next.SaveId != previous.Version.SaveId+draftSaveIDStep {
+		ids = append(slices.Clip(ids), previous.Version.SaveId)
+	}
+	return ids[max(0, len(ids)-maxCount):]
 }

@@ -139,10 +139,7 @@ func (t *transaction) recoverDraft(draft *record.Draft) error {
 		version.Site = t.volume.config.Replica.Site()
 		return t.keepUnmerged(replacement{decodeClient(draft.Client), directoryID, version, replacesState})
 	}
-	saved, err := t.saveFile(draft)
-	if err == nil {
-		t.MarkRecoveredDraft(saved.version)
-	}
+	_, err = t.saveFile(draft)
 	return err
 }
 
@@ -160,7 +157,7 @@ func (v *Volume) mayEndDraft(shown replica.Node, draft *record.Draft) bool {
 // copy of the journal has published. Otherwise it returns draft.
 func (t *transaction) rebaseOnPublishedState(key namespace.Key, draft *record.Draft) (*record.Draft, error) {
 	shown, err := t.Lookup(key)
-	if err != nil || !namespace.ContinuesDraft(draft.Version, shown.Version) {
+	if err != nil || !namespace.ContinuesDraft(draft.Version, shown.Version, draft.EarlierSeriesIds...) {
 		return draft, err
 	}
 	rebased := copyDraft(draft)

@@ -174,6 +174,7 @@ func (c *commit) describeDraft(h *fileHandle, sealed *record.Version, changesDat
 	draft.IsDataModified = draft.IsDataModified || changesData || b.isNew
 	// The save ID and time are fixed here, so that recovery repeats the same save.
 	sealed.SaveId, sealed.SaveTime = draft.Id, max(v.now().UnixNano(), b.base.version.GetSaveTime()+1)
+	draft.EarlierSeriesIds = namespace.ListEarlierSeriesIDs(b.flushed, sealed)
 	b.planSave(sealed.SaveId, c.session)
 	sealed.User, sealed.Author = client.User, namespace.NewAuthor(client.User, client.GUID, v.config.Replica.Site())
 	if !draft.IsDataModified {

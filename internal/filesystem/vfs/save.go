@@ -20,7 +20,7 @@ func copyDraft(draft *record.Draft) *record.Draft {
 		Id: draft.Id, DirectoryId: draft.DirectoryId, Version: draft.Version, Client: draft.Client, IsBaseShared: draft.IsBaseShared, FirstBase: draft.FirstBase,
 		Base: draft.Base, WasBaseRecent: draft.WasBaseRecent, IsNew: draft.IsNew, IsDataModified: draft.IsDataModified, KeptBytes: draft.KeptBytes,
 		WasTruncated: draft.WasTruncated, HasUnloadedWrites: draft.HasUnloadedWrites, IsLocked: draft.IsLocked,
-		OverwrittenRanges: draft.OverwrittenRanges, ReadRanges: draft.ReadRanges, StreamWrites: draft.StreamWrites,
+		OverwrittenRanges: draft.OverwrittenRanges, ReadRanges: draft.ReadRanges, StreamWrites: draft.StreamWrites, EarlierSeriesIds: draft.EarlierSeriesIds,
 	}
 }
 
@@ -150,7 +150,9 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 	save := overwrite{client: decodeClient(draft.Client), key: key, shown: shown, incoming: merged, draft: draft}
 	save.spelling = t.volume.findFile(key).getWriterSpelling()
 	base, err = t.overwrite(save, func() (*record.Version, error) {
-		return t.SaveEdit(key.DirectoryID, merged, opened, t.NewAuthor(save.client.User, save.client.GUID))
+		saved, err := t.SaveEdit(key.DirectoryID, merged, opened, t.NewAuthor(save.client.User, save.client.GUID))
+		t.RecordDraftOrigin(saved, draft, t.isRecovery)
+		return saved, err
 	})
 	if merged != version {
 		base = &snapshot{version: version} // The branch lacks the other side's parts.

@@ -17,7 +17,7 @@ func FindSharedDraft(queue []*record.Change, stored *record.Version) *record.Ver
 	for _, change := range queue {
 		switch file := change.GetFile(); {
 		case file.IsMetadataOnly || file.IsConflictCopy:
-		case namespace.ContinuesDraft(file.Version, stored):
+		case namespace.ContinuesDraft(file.Version, stored, file.EarlierSeriesIds...):
 			return stored
 		case namespace.ContinuesDraft(stored, file.Version):
 			return file.Version
@@ -32,11 +32,11 @@ func (r *Reconciliation) SetSharedDraft(first *record.Change, shared *record.Ver
 	file.BaseDataId, file.BaseStreams = namespace.GetDataID(shared), shared.Streams
 }
 
-// MarkRecoveredDraft sets FileChange.is_recovered_draft in the staged change with version, if there is one.
-func (t *Transaction) MarkRecoveredDraft(version *record.Version) {
+// RecordDraftOrigin records in the staged change with version that it was made of draft, and whether recovery has done so.
+func (t *Transaction) RecordDraftOrigin(version *record.Version, draft *record.Draft, isRecovered bool) {
 	for _, change := range t.changes {
 		if file := change.GetFile(); file != nil && file.Version == version {
-			file.IsRecoveredDraft = true
+			file.IsRecoveredDraft, file.EarlierSeriesIds = isRecovered, draft.EarlierSeriesIds
 		}
 	}
 }

@@ -377,9 +377,11 @@ type Draft struct {
 	// The client has taken a byte-range lock, or writes under a rollback journal.
 	IsLocked bool `protobuf:"varint,94,opt,name=is_locked,json=isLocked,proto3" json:"is_locked,omitempty"`
 	// One for each named stream and device that has written it since base. Earlier releases recorded none.
-	StreamWrites  []*StreamWrite `protobuf:"bytes,95,rep,name=stream_writes,json=streamWrites,proto3" json:"stream_writes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StreamWrites []*StreamWrite `protobuf:"bytes,95,rep,name=stream_writes,json=streamWrites,proto3" json:"stream_writes,omitempty"`
+	// The last save ID of each earlier series of this draft. See namespace.DraftSeries.
+	EarlierSeriesIds []uint64 `protobuf:"fixed64,140,rep,packed,name=earlier_series_ids,json=earlierSeriesIds,proto3" json:"earlier_series_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Draft) Reset() {
@@ -548,6 +550,13 @@ func (x *Draft) GetIsLocked() bool {
 func (x *Draft) GetStreamWrites() []*StreamWrite {
 	if x != nil {
 		return x.StreamWrites
+	}
+	return nil
+}
+
+func (x *Draft) GetEarlierSeriesIds() []uint64 {
+	if x != nil {
+		return x.EarlierSeriesIds
 	}
 	return nil
 }
@@ -1290,7 +1299,7 @@ const file_local_proto_rawDesc = "" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1a\n" +
 	"\bdocument\x18< \x01(\tR\bdocument\x12$\n" +
-	"\x0eearly_save_ids\x18= \x03(\x06R\fearlySaveIds\"\xdc\x06\n" +
+	"\x0eearly_save_ids\x18= \x03(\x06R\fearlySaveIds\"\x8b\a\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x120\n" +
@@ -1314,7 +1323,8 @@ const file_local_proto_rawDesc = "" +
 	"\vread_ranges\x18] \x03(\x03R\n" +
 	"readRanges\x12\x1b\n" +
 	"\tis_locked\x18^ \x01(\bR\bisLocked\x12?\n" +
-	"\rstream_writes\x18_ \x03(\v2\x1a.sitefs.record.StreamWriteR\fstreamWritesJ\x04\b\t\x10\n" +
+	"\rstream_writes\x18_ \x03(\v2\x1a.sitefs.record.StreamWriteR\fstreamWrites\x12-\n" +
+	"\x12earlier_series_ids\x18\x8c\x01 \x03(\x06R\x10earlierSeriesIdsJ\x04\b\t\x10\n" +
 	"\"\x95\x02\n" +
 	"\vStreamWrite\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
