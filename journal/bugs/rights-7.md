@@ -6,3 +6,4 @@
 - **Fix:** A create records its directory's security stamp. From format version 5 the apply function takes from it what other sites have revoked there since.
 - **Remains:** The other order: a file that is stored before a cut-off office's revocation on its directory keeps its ACL. So does one whose own site has changed the directory's ACL after the revocation was made, or that is first flushed after the revocation has arrived.
 - **Test:** `test/regression/access/new_file_misses_directory_revocation.py`.
+- **A regression, and its fix:** The index drops `inherited_stamp`, so storing a new file or directory looked like another site's change, and sent notifications and lease breaks. Events now ignore the stamp. Three existing tests of `smb/files` showed it.

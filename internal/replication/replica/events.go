@@ -57,9 +57,11 @@ func (r *Replica) emitFileChange(key namespace.Key, before, after *record.Versio
 	if !namespace.IsLive(before) && !namespace.IsLive(after) {
 		return
 	}
-	// Storing a change drops its ancestors, which clients cannot see.
+	// Storing a change drops its ancestors and its inherited stamp, which clients cannot see.
 	hasSameMetadata := func() bool {
-		return proto.Equal(merge.CopyMetadata(before.GetMetadata()), merge.CopyMetadata(after.GetMetadata()))
+		earlier, later := merge.CopyMetadata(before.GetMetadata()), merge.CopyMetadata(after.GetMetadata())
+		earlier.InheritedStamp = later.InheritedStamp
+		return proto.Equal(earlier, later)
 	}
 	if before.GetSaveId() != after.GetSaveId() || before.GetName() != after.GetName() || !hasSameMetadata() {
 		r.emit(Event{Kind: EventFile, Key: key, OldVersion: before, Version: after})
@@ -72,10 +74,19 @@ func (r *Replica) emitDirectoryChange(id uint64, before *record.Directory) error
 		before = nil
 	}
 	after, err := (&View{replica: r}).GetDirectory(id)
-	if _, isMerged := r.getMergeTarget(id); err == nil && !isMerged && !proto.Equal(before, after) {
+	if _, isMerged := r.getMergeTarget(id); err == nil && !isMerged && !proto.Equal(omitInheritedStamp(before), omitInheritedStamp(after)) {
 		r.emit(Event{Kind: EventDirectory, OldDirectory: before, Directory: after})
 	}
 	return err
+}
+
+// omitInheritedStamp returns directory, which may be nil, without the stamp that only its pending make has.
+func omitInheritedStamp(directory *record.Directory) *record.Directory {
+	if directory.GetMetadata().GetInheritedStamp() != 0 {
+		directory = proto.CloneOf(directory)
+		directory.Metadata.InheritedStamp = 0
+	}
+	return directory
 }
 
 func (r *Replica) deliverEvents(ctx context.Context) error {
