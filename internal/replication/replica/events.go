@@ -74,7 +74,8 @@ func (r *Replica) emitDirectoryChange(id uint64, before *record.Directory) error
 		before = nil
 	}
 	after, err := (&View{replica: r}).GetDirectory(id)
-	if _, isMerged := r.getMergeTarget(id); err == nil && !isMerged && !proto.Equal(omitInheritedStamp(before), omitInheritedStamp(after)) {
+	before, after = omitInheritedStamp(before), omitInheritedStamp(after)
+	if _, isMerged := r.getMergeTarget(id); err == nil && !isMerged && !proto.Equal(before, after) {
 		r.emit(Event{Kind: EventDirectory, OldDirectory: before, Directory: after})
 	}
 	return err
