@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"path"
 	"slices"
 	"time"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/replication/replica"
@@ -50,6 +52,7 @@ func (t *transaction) recordDirectoryRemoval(client Client, directory *record.Di
 		change = &record.DirectoryChange{}
 	}
 	change.Time, change.Client, change.IsRemoved, change.LastMoveId = t.volume.now().UnixNano(), encodeClient(client), true, directory.LastMoveId
+	change.MoverPosition = 0
 	t.putDirectoryChange(directory.Id, change)
 	return err
 }
@@ -181,7 +184,7 @@ func (v *Volume) scheduleDirectoryChecks(events []replica.Event) {
 		case replica.EventDirectory, replica.EventRemovedMove:
 			if event.Directory != nil && (event.OldDirectory == nil || event.OldDirectory.LastMoveId != event.Directory.LastMoveId) {
 				v.restoreAfterVoidSwap(event.OldDirectory)
-				v.scheduleDirectoryCheck(event.Directory.Id)
+				v.scheduleDirectoryCheck(event)
 			}
 		case replica.EventMerge: // A new directory has taken the place of a removed one.
 			v.forgetDirectoryChange(event.Directory.Id)
@@ -191,13 +194,27 @@ func (v *Volume) scheduleDirectoryChecks(events []replica.Event) {
 	}
 }
 
-func (v *Volume) scheduleDirectoryCheck(directoryID uint64) {
+func (v *Volume) scheduleDirectoryCheck(event replica.Event) {
+	directoryID := event.Directory.Id
+	var change *record.DirectoryChange
 	_ = v.read(func(view *replica.View) error { // After an error, the next start checks the directory.
-		if change, _ := getDirectoryChange(view, directoryID); change.GetIsRemoved() {
-			v.directoryChecks.add(directoryID)
-		}
+		change, _ = getDirectoryChange(view, directoryID)
 		return nil
 	})
+	if !change.GetIsRemoved() {
+		return
+	}
+	if event.MoverPosition != 0 && event.Directory.LastMoveId != change.LastMoveId {
+		v.updateRecords(func(t *transaction) error {
+			change, err := getDirectoryChange(t.View, directoryID)
+			if change.GetIsRemoved() && change.MoverPosition == 0 {
+				change.MoverPosition = event.MoverPosition
+				t.putDirectoryChange(directoryID, change)
+			}
+			return err
+		})
+	}
+	v.directoryChecks.add(directoryID)
 }
 
 // scheduleAllDirectoryChecks covers the events that a crash or a snapshot has lost.
@@ -254,12 +271,16 @@ func (v *Volume) checkRemovedDirectory(ctx context.Context, directoryID uint64) 
 	switch {
 	case err != nil || directory == nil:
 	case directory.LastMoveId != change.LastMoveId && !isTemporary: // Under a temporary name, the other site is deleting it too.
-		if err = v.restoreDeletedTree(decodeClient(change.Client), directoryID, change.Time-int64(maxReplacementDelay)); err == nil {
+		if err = v.restoreDeletedTree(decodeClient(change.Client), directoryID, change.Time-int64(maxReplacementDelay), change.MoverPosition); err == nil {
 			v.forgetDirectoryChange(directoryID)
 		}
 	case directory.IsRemoved:
 	case hasSuccessor:
-		err = v.evacuateDirectory(change, directoryID, directoryID)
+		var isRemoved bool
+		if isRemoved, err = v.evacuateDirectory(change, directoryID, directoryID); isRemoved || err != nil {
+			break
+		}
+		fallthrough
 	default:
 		err = v.update(func(t *transaction) error { return t.reportRevival(change, directory) })
 	}
@@ -286,24 +307,40 @@ func (t *transaction) reportRevival(change *record.DirectoryChange, directory *r
 }
 
 // evacuateDirectory moves the files beneath directoryID to the successor of rootID, which has change, and removes it again.
-func (v *Volume) evacuateDirectory(change *record.DirectoryChange, rootID, directoryID uint64) error {
+// It leaves whole each directory whose path the successor lacks, or has with another DACL. Its ancestors are then not removed.
+func (v *Volume) evacuateDirectory(change *record.DirectoryChange, rootID, directoryID uint64) (isRemoved bool, err error) {
 	client := decodeClient(change.Client)
-	err := v.visitChildren(directoryID, func(child replica.Node) error {
+	err = v.read(func(view *replica.View) error {
+		found, err := findSuccessor(view, directoryID, rootID, getFormerKey(change))
+		if found == nil || !found.isExact {
+			return err
+		}
+		former, err := view.ResolveDirectoryDescriptor(directoryID)
+		current, currentErr := view.ResolveDirectoryDescriptor(found.id)
+		isRemoved = haveSameDACL(former, current)
+		return errors.Join(err, currentErr)
+	})
+	if err != nil || !isRemoved {
+		return false, err
+	}
+	err = v.visitChildren(directoryID, func(child replica.Node) error {
 		if child.Directory != nil {
-			return v.evacuateDirectory(change, rootID, child.Directory.Id)
+			isChildRemoved, err := v.evacuateDirectory(change, rootID, child.Directory.Id)
+			isRemoved = isRemoved && isChildRemoved
+			return err
 		}
 		return v.update(func(t *transaction) error {
 			found, err := findSuccessor(t.View, directoryID, rootID, getFormerKey(change))
-			if found == nil {
+			if found == nil || !found.isExact {
 				return err
 			}
 			return t.evacuateFile(client, namespace.NewKey(directoryID, child.Version.Name), found)
 		})
 	})
-	if err != nil {
-		return err
+	if err != nil || !isRemoved {
+		return false, err
 	}
-	return v.update(func(t *transaction) error {
+	return true, v.update(func(t *transaction) error {
 		directory, err := t.GetDirectory(directoryID)
 		if directory == nil {
 			return err
@@ -323,14 +360,13 @@ func (t *transaction) evacuateFile(client Client, key namespace.Key, found *succ
 		return err
 	}
 	member, memberErr := found.lookUpMember(t.View, key.Name)
-	own, ownErr := t.volume.findOwnRecord(t.View, key, client, shown.Version)
 	copied, err := t.prepareCarriedVersion(key.DirectoryID, shown.Version)
-	if err = errors.Join(err, memberErr, ownErr); err != nil {
+	if err = errors.Join(err, memberErr); err != nil {
 		return err
 	}
 	t.emit(Event{Kind: EventRemoved, Path: t.GetChildPath(key.DirectoryID, shown.Version.Name)})
 	actor, decision := t.NewAuthor(client.User, client.GUID), decideCollision(copied, false)
-	if isRestored := own.state.HasVersion() && shown.Version.DataId != 0; isRestored || t.volume.haveSameData(member, copied) {
+	if t.volume.haveSameData(member, copied) {
 		return t.DeleteFile(key, actor)
 	}
 	if decision.Verdict != conflict.VerdictDiverged {
@@ -356,6 +392,20 @@ func (t *transaction) prepareCarriedVersion(directoryID uint64, version *record.
 		carried.Metadata.SecurityDescriptor = descriptor
 	}
 	return carried, err
+}
+
+func haveSameDACL(a, b []byte) bool {
+	return merge.HaveSameDACL(&record.Metadata{SecurityDescriptor: a}, &record.Metadata{SecurityDescriptor: b})
+}
+
+// hasBackupName reports whether the directory with directoryID has a name that a package's save would give it after formerKey.
+func hasBackupName(view *replica.View, directoryID uint64, formerKey namespace.Key) (bool, error) {
+	directory, err := view.GetRemovedDirectory(directoryID)
+	if err != nil {
+		return false, err
+	}
+	key := getRequestedKey(directory)
+	return isTemporaryDirectoryName(view, key) || savestep.IsDerivedName(key, formerKey), nil
 }
 
 func hasDescriptor(directory *record.Directory) bool {
@@ -385,37 +435,43 @@ func (v *Volume) checkBackupArrival(event replica.Event, isInKeptTree map[uint64
 		if found == nil {
 			return err
 		}
-		backup, err := t.GetRemovedDirectory(found.formerRootID)
-		key := getRequestedKey(backup)
-		isBackup := isTemporaryDirectoryName(t.View, key) || savestep.IsDerivedName(key, getFormerKey(change))
+		isBackup, err := hasBackupName(t.View, found.formerRootID, getFormerKey(change))
 		shown, lookupErr := t.Lookup(event.Key)
 		if err = errors.Join(err, lookupErr); err != nil || !isBackup || shown.Version.GetSaveId() != version.SaveId {
 			return err
 		}
+		member, memberErr := found.lookUpMember(t.View, version.Name)
 		carried, err := t.prepareCarriedVersion(directoryID, shown.Version)
-		if err != nil {
+		if err = errors.Join(err, memberErr); err != nil {
 			return err
 		}
-		// Users also edit a directory that was kept on purpose.
-		mayBeDeliberate := time.Duration(version.SaveTime-change.MoveTime) > maxReplacementDelay
-		return t.applyDecision(decideCollision(carried, mayBeDeliberate), replacement{client: decodeClient(change.Client), directoryID: found.id, version: carried})
+		// Users also edit a directory that was kept on purpose, and later changes of its access rights would not reach a copy.
+		// So only a file that a package still has gets one.
+		isPackageMember := member != nil && path.Ext(change.FormerName) != ""
+		mayBeDeliberate := !isPackageMember || time.Duration(version.SaveTime-change.MoveTime) > maxReplacementDelay
+		return t.applyInSuccessor(decideCollision(carried, mayBeDeliberate), found, replacement{client: decodeClient(change.Client), directoryID: directoryID, version: carried})
 	})
 }
 
 // restoreAfterVoidSwap runs when another site's move takes a directory, which may be nil, from the name under which a package's
-// save is deleting it.
+// save is deleting it. It restores nothing if the save's rename has applied: the other site has then moved the backup.
 func (v *Volume) restoreAfterVoidSwap(before *record.Directory) {
 	var change *record.DirectoryChange
+	var hasApplied bool
 	err := v.read(func(view *replica.View) (err error) {
 		after, err := view.GetDirectory(before.GetId())
 		if after != nil && after.Site != v.config.Replica.Site() && !isTemporaryDirectoryName(view, getRequestedKey(after)) {
 			change, err = getDirectoryChange(view, after.Id)
 		}
+		if isKeptAfterSwap(change) {
+			hasApplied, err = view.HasLeftName(before, change.MoveTime)
+			hasApplied = hasApplied || namespace.GetDirectoryKey(after) == namespace.GetDirectoryKey(before)
+		}
 		return err
 	})
-	if change.GetIsSwapped() && !change.IsRemoved {
-		if v.getAge(change.MoveTime) <= savestep.AbandonTimeout {
-			err = v.restoreDeletedTree(decodeClient(change.Client), before.Id, change.MoveTime)
+	if isKeptAfterSwap(change) {
+		if !hasApplied && v.getAge(change.MoveTime) <= savestep.AbandonTimeout {
+			err = v.restoreDeletedTree(decodeClient(change.Client), before.Id, change.MoveTime, 0)
 		}
 		v.forgetDirectoryChange(before.Id)
 	}
@@ -462,13 +518,17 @@ func (v *Volume) visitDeletedTree(client Client, directoryID uint64, startTime i
 	return err
 }
 
-// restoreDeletedTree undoes the deletes beneath directoryID that client has made since startTime.
-func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime int64) error {
+// restoreDeletedTree undoes the deletes beneath directoryID that client has made since startTime, except those that the
+// feed had at moverPosition: the site that has moved the directory had seen these.
+func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime int64, moverPosition uint64) error {
 	return v.visitDeletedTree(client, directoryID, startTime, func(key namespace.Key, tombstone replica.Node) error {
 		return v.update(func(t *transaction) error {
 			shown, err := t.Lookup(key)
 			if err != nil || shown.Version.GetSaveId() != tombstone.Version.SaveId || namespace.IsDisposable(key.Name, shown.Version.Replaced) {
 				return err
+			}
+			if !shown.IsPending && wasShownAt(shown, moverPosition, nil) {
+				return nil
 			}
 			if entry, err := t.GetEntry(key); err != nil || shown.IsPending && !namespace.IsLive(entry.GetVersion()) { // The other site never had it.
 				return err

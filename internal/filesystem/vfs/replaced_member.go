@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -125,8 +126,27 @@ func (t *transaction) protectReplacedMember(client Client, key namespace.Key, sh
 	if own, err := v.getOwnRecord(t.View, key, client); err != nil || own.GetReplacedAt() != nil { // judgeFormerFile has deferred its verdict.
 		return false, err
 	}
+	if isSingleFile, err := t.deletesSingleFile(client, key, shown.Version, found, change); isSingleFile || err != nil {
+		return false, err
+	}
 	isKept := v.getAge(change.MoveTime) > maxReplacementDelay && !shown.ArrivedRecently
 	return true, t.judgeMember(replacedMember{client: client, key: key, shown: shown, successor: found, mayBeDeliberate: isKept, isComplete: change.IsSwapped})
+}
+
+// deletesSingleFile reports whether client, by deleting version at key, resolves a conflict or saves a file in a directory that
+// it has kept under another name. change is the rename of that directory.
+func (t *transaction) deletesSingleFile(client Client, key namespace.Key, version *record.Version, found *successor, change *record.DirectoryChange) (bool, error) {
+	v := t.volume
+	isBackup, err := hasBackupName(t.View, found.formerRootID, getFormerKey(change))
+	if err != nil || isBackup && path.Ext(change.FormerName) != "" || change.IsSwapped && v.getAge(change.MoveTime) <= savestep.SlowStepTimeout {
+		return false, err
+	}
+	if temporaryKey, exists := v.findTemporaryFile(client, key.DirectoryID); exists && temporaryKey != key {
+		return true, nil
+	}
+	own, err := v.findOwnRecord(t.View, key, client, version)
+	wasReadAfterMove := own.state.HasVersion() && own.Record.GetTime() > change.MoveTime
+	return version.ConflictOf != "" && wasReadAfterMove, err
 }
 
 // protectBackupTree runs after client has renamed the directory with directoryID. If that ends a package's save that keeps the earlier
@@ -243,18 +263,26 @@ func (t *transaction) judgeMember(deleted replacedMember) error {
 	hasEarlierPackage := deleted.isComplete && !deleted.mayBeDeliberate && isEarlierUsed
 	isStale := check.found.state != conflict.RecordNone || hasEarlierPackage || version.ConflictOf != "" || check.replaced.isRecentArrival
 	if !isStale && (member == nil || deleted.mayBeDeliberate) {
-		return t.reportUnreadTree(client, found, version)
+		return t.reportUnreadTree(client, found, deleted.key.DirectoryID, version)
 	}
 	check.evidence.Name = conflict.ClassifyName(version.Name, version)
 	if check.Decision = decideCollision(carried, deleted.mayBeDeliberate || !isStale); !isStale {
 		t.scheduleReview(&check, platform.NewID(v.config.Runtime)) // The device may have loaded the package in another office.
 	}
-	return t.applyDecision(check.Decision, replacement{client: client, directoryID: found.id, version: carried})
+	return t.applyInSuccessor(check.Decision, found, replacement{client: client, directoryID: deleted.key.DirectoryID, version: carried})
+}
+
+// applyInSuccessor applies decision to replaced in found. A notice stays in replaced.directoryID if found lacks that path.
+func (t *transaction) applyInSuccessor(decision conflict.Decision, found *successor, replaced replacement) error {
+	if found.isExact || decision.Verdict == conflict.VerdictDiverged {
+		replaced.directoryID = found.id
+	}
+	return t.applyDecision(decision, replaced)
 }
 
 // reportUnreadTree makes a notice for a file of which the device has no record. Users replace whole trees, so the
 // last of maxTreeNoticeCount stands for all further files.
-func (t *transaction) reportUnreadTree(client Client, found *successor, version *record.Version) error {
+func (t *transaction) reportUnreadTree(client Client, found *successor, directoryID uint64, version *record.Version) error {
 	change, err := getDirectoryChange(t.View, found.formerRootID)
 	if change == nil || change.NoticeCount == maxTreeNoticeCount || conflict.ClassifyName(version.Name, version) == conflict.NameAuxiliary {
 		return err
@@ -262,10 +290,13 @@ func (t *transaction) reportUnreadTree(client Client, found *successor, version 
 	change.NoticeCount++
 	t.putDirectoryChange(found.formerRootID, change)
 	if change.NoticeCount < maxTreeNoticeCount {
-		return t.applyDecision(decideCollision(version, true), replacement{client: client, directoryID: found.id, version: version})
+		return t.applyInSuccessor(decideCollision(version, true), found, replacement{client: client, directoryID: directoryID, version: version})
+	}
+	if found.isExact {
+		directoryID = found.id
 	}
 	t.Report(&record.Report{
-		Id: version.SaveId, Kind: record.Report_KIND_POSSIBLY_OVERWRITTEN, User: client.User, DirectoryId: found.id, Name: version.Name,
+		Id: version.SaveId, Kind: record.Report_KIND_POSSIBLY_OVERWRITTEN, User: client.User, DirectoryId: directoryID, Name: version.Name,
 		Detail: fmt.Sprintf("its directory was replaced without this file, which %q saved, and perhaps others, by a computer that had not read them; `sitefs versions` lists them", version.User),
 	})
 	return nil
@@ -295,7 +326,7 @@ func (t *transaction) recordFormerPaths(directory *record.Directory, openFiles *
 }
 
 // followReplacedDirectory returns draft at the file that has its path now, if another site has replaced and removed its directory
-// while it was open. Otherwise it returns draft.
+// while it was open, and that file has the same access rights. Otherwise it returns draft.
 func (t *transaction) followReplacedDirectory(draft *record.Draft) (*record.Draft, error) {
 	key := namespace.NewKey(t.ResolveDirectoryID(draft.DirectoryId), draft.Version.Name)
 	for _, file := range t.volume.listFiles(key) {
@@ -313,6 +344,11 @@ func (t *transaction) followReplacedDirectory(draft *record.Draft) (*record.Draf
 			} else if member == nil {
 				continue
 			}
+			if isReplaceable, err := t.hasSameAccess(key, draft.Version, found.id, member); err != nil {
+				return nil, err
+			} else if !isReplaceable {
+				continue
+			}
 			followed := copyDraft(draft)
 			followed.DirectoryId, followed.Version = found.id, namespace.CopyVersion(draft.Version)
 			followed.Version.Metadata = withContentTimes(member.Metadata, draft.Version.Metadata)
@@ -321,4 +357,21 @@ func (t *transaction) followReplacedDirectory(draft *record.Draft) (*record.Draf
 		}
 	}
 	return draft, nil
+}
+
+// hasSameAccess reports whether member, in memberDirectoryID, is writable and has the DACL of both saved and the last version at key.
+// The access check of an open of key then holds for member, and no other user can read the save there.
+func (t *transaction) hasSameAccess(key namespace.Key, saved *record.Version, memberDirectoryID uint64, member *record.Version) (bool, error) {
+	const attributeReadOnly = 0x1
+	shown, lookupErr := t.Lookup(key)
+	expected, err := t.ResolveFileDescriptor(memberDirectoryID, member.Metadata)
+	if err = errors.Join(err, lookupErr); err != nil || member.Metadata.GetAttributes()&attributeReadOnly != 0 {
+		return false, err
+	}
+	for _, version := range []*record.Version{saved, cmp.Or(namespace.GetLastLive(shown.Version), saved)} {
+		if descriptor, err := t.ResolveFileDescriptor(key.DirectoryID, version.Metadata); err != nil || !haveSameDACL(descriptor, expected) {
+			return false, err
+		}
+	}
+	return true, nil
 }

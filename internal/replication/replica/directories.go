@@ -65,6 +65,7 @@ func (t *Transaction) MoveDirectory(id, parentID uint64, name, user string) erro
 	}
 	t.stageOperation(&record.DirectoryOperation{
 		Kind: record.DirectoryOperation_KIND_MOVE, DirectoryId: directory.Id, ParentId: parentID, Name: name, PreviousMoveId: directory.LastMoveId, User: user,
+		SeenSequence: t.Position(),
 	}, prerequisiteIDs...)
 	return nil
 }

@@ -36,6 +36,8 @@ type Event struct {
 	Key                     namespace.Key
 	OldVersion, Version     *record.Version
 	OldDirectory, Directory *record.Directory
+	// MoverPosition is a feed position that the site which has moved Directory had reached by then, or 0.
+	MoverPosition uint64
 }
 
 // Subscribe adds a listener. Run calls listeners in order from one task, with no lock held.
@@ -48,6 +50,7 @@ func (r *Replica) Subscribe(listener func([]Event)) {
 func (r *Replica) emit(event Event) {
 	r.eventsMu.Lock()
 	defer r.eventsMu.Unlock()
+	event.MoverPosition = r.moverPositions[event.Directory.GetId()]
 	r.events = append(r.events, event)
 	r.queuedEventCount.Store(int64(len(r.events)))
 	r.eventsReady.Broadcast()

@@ -30,6 +30,8 @@ func (r *Replica) ApplyBatches(ctx context.Context, batches []*record.Batch, las
 	}
 	r.lockAll()
 	defer r.unlockAll()
+	r.moverPositions = collectMoverPositions(batches)
+	defer func() { r.moverPositions = nil }()
 	return r.publishUpdate(update)
 }
 

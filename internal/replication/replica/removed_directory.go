@@ -79,3 +79,30 @@ func (r *Replica) emitRemovedMove(before, after *record.Directory) error {
 	}
 	return err
 }
+
+// collectMoverPositions maps the ID of each directory that batches move to the lowest SeenSequence of those moves.
+func collectMoverPositions(batches []*record.Batch) map[uint64]uint64 {
+	positions := map[uint64]uint64{}
+	for _, batch := range batches {
+		for _, submission := range batch.Submissions {
+			for _, item := range submission.Records {
+				operation := item.GetDirectoryOperation()
+				if operation.GetKind() != record.DirectoryOperation_KIND_MOVE {
+					continue
+				}
+				if lowest, exists := positions[operation.DirectoryId]; !exists || operation.SeenSequence < lowest {
+					positions[operation.DirectoryId] = operation.SeenSequence
+				}
+			}
+		}
+	}
+	return positions
+}
+
+// HasLeftName reports whether the feed has moved directory to its name at startTime or later, and then away from it.
+func (v *View) HasLeftName(directory *record.Directory, startTime int64) (bool, error) {
+	locations, err := v.replica.config.Index.ListFormerLocations(namespace.GetDirectoryKey(directory))
+	return slices.ContainsFunc(locations, func(location *record.FormerLocation) bool {
+		return location.DirectoryId == directory.Id && location.StartTime >= startTime
+	}), err
+}

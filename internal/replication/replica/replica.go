@@ -93,6 +93,8 @@ type Replica struct {
 	// undeliveredMoves maps the old names of directories that the feed has moved to their OldDirectory,
 	// until the listeners have had the event.
 	undeliveredMoves map[namespace.Key]*record.Directory
+	// moverPositions fills Event.MoverPosition while batches are published. It needs all locks.
+	moverPositions map[uint64]uint64
 	// syncFailure ends reads, because the view may hold changes that a restart will not find.
 	syncFailure error
 

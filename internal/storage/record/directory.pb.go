@@ -39,7 +39,9 @@ type DirectoryChange struct {
 	// The notices about its files that the client has deleted without any record of them.
 	NoticeCount uint32 `protobuf:"varint,10,opt,name=notice_count,json=noticeCount,proto3" json:"notice_count,omitempty"`
 	// See VacatedName.
-	EarlySaveIds  []uint64 `protobuf:"fixed64,11,rep,packed,name=early_save_ids,json=earlySaveIds,proto3" json:"early_save_ids,omitempty"`
+	EarlySaveIds []uint64 `protobuf:"fixed64,11,rep,packed,name=early_save_ids,json=earlySaveIds,proto3" json:"early_save_ids,omitempty"`
+	// The seen_sequence of another site's move that has raced the removal, or 0.
+	MoverPosition uint64 `protobuf:"varint,12,opt,name=mover_position,json=moverPosition,proto3" json:"mover_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *DirectoryChange) GetEarlySaveIds() []uint64 {
 	return nil
 }
 
+func (x *DirectoryChange) GetMoverPosition() uint64 {
+	if x != nil {
+		return x.MoverPosition
+	}
+	return 0
+}
+
 // TemporaryDirectory is the directory that a device has given a temporary name.
 type TemporaryDirectory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -208,7 +217,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\rsitefs.record\x1a\vlocal.proto\"\x92\x03\n" +
+	"\x0fdirectory.proto\x12\rsitefs.record\x1a\vlocal.proto\"\xb9\x03\n" +
 	"\x0fDirectoryChange\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x125\n" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12(\n" +
@@ -225,7 +234,8 @@ const file_directory_proto_rawDesc = "" +
 	"lastMoveId\x12!\n" +
 	"\fnotice_count\x18\n" +
 	" \x01(\rR\vnoticeCount\x12$\n" +
-	"\x0eearly_save_ids\x18\v \x03(\x06R\fearlySaveIds\"K\n" +
+	"\x0eearly_save_ids\x18\v \x03(\x06R\fearlySaveIds\x12%\n" +
+	"\x0emover_position\x18\f \x01(\x04R\rmoverPosition\"K\n" +
 	"\x12TemporaryDirectory\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryIdB Z\x1esitefs/internal/storage/recordb\x06proto3"

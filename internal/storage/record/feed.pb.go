@@ -1250,8 +1250,10 @@ type DirectoryOperation struct {
 	MayBeRepeated bool `protobuf:"varint,51,opt,name=may_be_repeated,json=mayBeRepeated,proto3" json:"may_be_repeated,omitempty"`
 	// The operation was published behind the make of this directory, and is skipped if that has not created it.
 	RequiredDirectoryId uint64 `protobuf:"fixed64,52,opt,name=required_directory_id,json=requiredDirectoryId,proto3" json:"required_directory_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For a move: the feed position of the gateway that accepted it, or 0. The apply function ignores it.
+	SeenSequence  uint64 `protobuf:"varint,95,opt,name=seen_sequence,json=seenSequence,proto3" json:"seen_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectoryOperation) Reset() {
@@ -1378,6 +1380,13 @@ func (x *DirectoryOperation) GetMayBeRepeated() bool {
 func (x *DirectoryOperation) GetRequiredDirectoryId() uint64 {
 	if x != nil {
 		return x.RequiredDirectoryId
+	}
+	return 0
+}
+
+func (x *DirectoryOperation) GetSeenSequence() uint64 {
+	if x != nil {
+		return x.SeenSequence
 	}
 	return 0
 }
@@ -1997,7 +2006,7 @@ const file_feed_proto_rawDesc = "" +
 	"\vwrite_stamp\x18F \x01(\x03R\n" +
 	"writeStamp\x12\x1d\n" +
 	"\n" +
-	"base_stamp\x18G \x01(\x03R\tbaseStamp\"\x8f\x05\n" +
+	"base_stamp\x18G \x01(\x03R\tbaseStamp\"\xb4\x05\n" +
 	"\x12DirectoryOperation\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.sitefs.record.DirectoryOperation.KindR\x04kind\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x06R\voperationId\x12!\n" +
@@ -2014,7 +2023,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x04time\x18\v \x01(\x03R\x04time\x12'\n" +
 	"\x0fchanged_streams\x182 \x03(\tR\x0echangedStreams\x12&\n" +
 	"\x0fmay_be_repeated\x183 \x01(\bR\rmayBeRepeated\x122\n" +
-	"\x15required_directory_id\x184 \x01(\x06R\x13requiredDirectoryId\"b\n" +
+	"\x15required_directory_id\x184 \x01(\x06R\x13requiredDirectoryId\x12#\n" +
+	"\rseen_sequence\x18_ \x01(\x04R\fseenSequence\"b\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_MAKE\x10\x01\x12\r\n" +

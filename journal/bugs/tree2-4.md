@@ -1,0 +1,7 @@
+# tree2-4: a racing rename restored a file whose delete everyone had seen
+
+- **Found by:** a model tester of the directory fixes, which had caused it.
+- **Cause:** The deleting gateway restored all of its client's deletes of the last hour.
+- **Fix:** A move carries its gateway's feed position in the optional `seen_sequence`. Deletes at or below it stay.
+- **Remains:** All are still restored if the move comes from df049876 or in a snapshot, or if the deleting gateway crashes as it applies the move. A file that both sites delete during the race can come back. Restores are not reported.
+- **Test:** `directories/racing_rename_restores_earlier_delete.py`.
