@@ -142,7 +142,8 @@ func TestTwoOfficesSettleTheirConflicts(t *testing.T) {
 		user.waitForContent("Tower/Sheets/A-102.pdf", "first")
 		user.waitForContent("Tower/Site (recovered).dwg", "half")
 	}
-	ben.waitForText("/", "No conflicts")
+	ben.waitForText("/", "Not shown: 1 conflict of yours") // Fees.xlsx, of which he may read only his own version.
+	require.NotContains(t, ben.visit("/"), "Keep this one")
 
 	// Ben has read ana's version, but nothing shows that his save continues it.
 	for _, content := range []string{rand.Text(), rand.Text()} {

@@ -25,7 +25,8 @@ def run_test(cluster):
     cluster.wait_for_convergence()
     ben.write_file("plan.dwg", make_content("version 2"))
     cluster.wait_for_convergence()
-    wait_until(lambda: json.loads(cluster.run_command("site01", "status", "--json", "plan.dwg").stdout)["is_cached"], 10, 1)
+    # The harness puts warnings from standard error before the JSON.
+    wait_until(lambda: json.loads(cluster.run_command("site01", "status", "--json", "plan.dwg").stdout.splitlines()[-1])["is_cached"], 10, 1)
     cluster.apply_fault("partition", "site01")
     label = ana.read_label("plan.dwg")
     check(label in ("version 1", "version 2"), "site01 serves a version of the file in an outage", label)
