@@ -32,7 +32,7 @@ The design review's test has 2,000 interleavings of several writers, each with o
 | Refused reclaims | 163 | 1,470 | 46 |
 
 `TestRestartChangesNoResult` adds named streams, changes of metadata, pending deletes, remote saves, second restarts and starts as a standby. It allows a refusal only after a refused write.
-In 1,800 cases it had 38 such refusals. One case differed by a duplicate copy, which it also gets without a restart in 4 runs of 60, so the test ignores duplicates.
+In 1,800 cases it had 38 such refusals. One case differed by a duplicate copy, which it also gets without a restart in 4 runs of 60, so the test ignores duplicates in cases with a remote save.
 
 ## Cost
 
@@ -45,3 +45,11 @@ Median of a 4 KiB write by a Python client to a single gateway, in µs, two runs
 
 The encoding takes time in the number of ranges, so beyond 16,384 the handles are not reclaimed. A read or a size query through a durable write handle journals a record if it changes the state,
 and in a pair it then waits for the standby. That was not measured.
+
+A model tester measured the gateway's CPU time for 3,000 random 512-byte requests through a durable write handle. See [restart2-2](bugs/restart2-2.md).
+
+| | df049876 | Now |
+|---|---|---|
+| Unflushed writes | 0.4 s | 4.8 s |
+| A read and a write, with a flush per 100 | 1.0 s, 15 MB written | 8 s, 100 MB written |
+| Reads | 0.2 s, nothing written | 1.7 s, 9 MB written |

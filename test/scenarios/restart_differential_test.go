@@ -141,7 +141,8 @@ type restartResult struct {
 func (c *cluster) runRestartCase(directory string, variant restartVariant, steps interleaving.Case) (*restartResult, error) {
 	f := &restartedFile{interleavedFile: interleavedFile{cluster: c, directory: directory, streamSuffix: variant.streamSuffix}, hasRepeatedBytes: variant.hasRepeatedBytes}
 	err := f.create()
-	if err == nil && slices.ContainsFunc(steps, func(step interleaving.Step) bool { return step.Kind == interleaving.RemoteSave }) {
+	hasRemoteSave := slices.ContainsFunc(steps, func(step interleaving.Step) bool { return step.Kind == interleaving.RemoteSave })
+	if err == nil && hasRemoteSave {
 		c.waitUntilConverged()
 		_, err = c.gateways[1].getClient("remote").read(f.getName())
 	}
@@ -165,7 +166,9 @@ func (c *cluster) runRestartCase(directory string, variant restartVariant, steps
 	}
 	result.Outcome, err = f.Finish()
 	// A race with the upload decides whether another site's save makes a second copy of the same content, also without a restart.
-	result.Copies = slices.Compact(slices.Sorted(slices.Values(result.Copies)))
+	if slices.Sort(result.Copies); hasRemoteSave {
+		result.Copies = slices.Compact(result.Copies)
+	}
 	slices.Sort(result.Reported)
 	return result, err
 }

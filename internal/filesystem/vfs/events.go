@@ -169,13 +169,10 @@ func (v *Volume) listOpenAncestors(view *replica.View, parentID uint64) (ancesto
 func (v *Volume) describeOpenFiles(view *replica.View, key namespace.Key) (event Event) {
 	for _, file := range v.listFiles(key) {
 		if shown, _ := file.lookup(view); namespace.IsLive(shown.Version) && event.Node == 0 {
-			file.recordRemoteChange(shown.Version)
+			v.recordRemoteChange(file, shown.Version)
 			previous := file.setKnownVersion(shown.Version)
 			event.Node, event.HasNewData = file.id, !v.haveSameData(previous, shown.Version)
 			event.HasSameData, event.WrittenStreams = !event.HasNewData, listWrittenStreams(previous, shown.Version)
-			if event.HasSameData && hasWrittenUserStream(previous, shown.Version) {
-				file.hasRemoteStreamWrite.Store(true)
-			}
 		} else {
 			event.DisplacedNodes = append(event.DisplacedNodes, file.id)
 		}

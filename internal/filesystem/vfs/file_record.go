@@ -35,7 +35,8 @@ type fileFacts struct {
 	known       *record.Version
 	movedAside  *movedAsideState
 	// formerPathCount is the length of node.formerPaths, which only grows.
-	formerPathCount int
+	formerPathCount      int
+	hasRemoteStreamWrite bool
 }
 
 // plannedSave is a record.PlannedSave.
@@ -80,7 +81,8 @@ func (n *node) updateRecords() error {
 	}
 	var records []journal.Record
 	var journalIDs []*journal.ID
-	facts, plannedSaves := fileFacts{n.key.DirectoryID, n.name, n.isDetached, n.knownVersion, n.movedAside, len(n.formerPaths)}, n.listPlannedSaves()
+	facts := fileFacts{n.key.DirectoryID, n.name, n.isDetached, n.knownVersion, n.movedAside, len(n.formerPaths), n.hasRemoteStreamWrite.Load()}
+	plannedSaves := n.listPlannedSaves()
 	if recorded.journalID == 0 || facts != recorded.facts || !slices.Equal(plannedSaves, recorded.plannedSaves) || !slices.Equal(heldVersions, recorded.heldVersions) {
 		records, journalIDs = append(records, recorded.encode(facts, n.formerPaths, plannedSaves, heldVersions)), append(journalIDs, &recorded.journalID)
 	}
@@ -160,7 +162,7 @@ func (n *node) listPlannedSaves() (list []plannedSave) {
 
 func (r *fileRecord) encode(facts fileFacts, formerPaths []formerPath, plannedSaves []plannedSave, heldVersions []heldVersion) journal.Record {
 	v := r.volume
-	message := &record.OpenFile{Id: r.id, DirectoryId: facts.directoryID, Name: facts.name, IsDetached: facts.isDetached}
+	message := &record.OpenFile{Id: r.id, DirectoryId: facts.directoryID, Name: facts.name, IsDetached: facts.isDetached, HasRemoteStreamWrite: facts.hasRemoteStreamWrite}
 	if known := facts.known; known != nil {
 		message.Known = describeKnownVersion(known)
 	}

@@ -304,7 +304,7 @@ func (v *Volume) TakeRecoveredHandles() (handles []RecoveredHandle, isComplete b
 	return handles, v.config.Recovery.Continuity.IsContinuous() && v.config.Recovery.IsEnabled()
 }
 
-// readsOutdatedData reports whether the file's name shows other bytes for the handle's stream than the handle builds on.
+// readsOutdatedData reports whether the file's name or a draft has other bytes for the handle's stream than the handle builds on.
 func (h *fileHandle) readsOutdatedData() (isOutdated bool) {
 	err := h.volume.readNode(h.node, func(view *replica.View) error {
 		shown, err := h.node.lookup(view)
@@ -317,6 +317,9 @@ func (h *fileHandle) readsOutdatedData() (isOutdated bool) {
 			isOutdated = own != nil || h.node.getDirtyBranch() == nil
 		case own != nil:
 			isOutdated = !h.volume.haveSameStreamData(own.version, shown.Version, h.stream)
+			if current := h.volume.findCurrentBranch(h.node, h.stream, shown.Version, false); current != nil && current != h.branch && current.flushed != nil {
+				isOutdated = isOutdated || !h.volume.haveSameStreamData(own.version, current.flushed.Version, h.stream)
+			}
 		}
 		return err
 	})
@@ -353,7 +356,9 @@ func (v *Volume) resumePendingDelete(pending *record.Draft) (isOpen bool) {
 		default:
 			subject.pendingDeleteID, subject.deleter = pending.Id, new(decodeClient(pending.Client))
 			shown, _ := subject.lookup(view) // The delete meets the same error.
-			subject.hasRemoteStreamWrite.Store(hasWrittenUserStream(pending.Base, shown.Version))
+			if hasWrittenUserStream(pending.Base, shown.Version) {
+				subject.hasRemoteStreamWrite.Store(true)
+			}
 		}
 		return nil
 	})

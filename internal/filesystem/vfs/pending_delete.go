@@ -17,14 +17,14 @@ import (
 // A file server carries out a delete at the file's last close. If the process ends first, the next start does.
 
 // pendingDeleteTable maps a random ID to a Draft with the deleter, and the name and data ID of the file. Its base
-// has the file's named streams, except in a record of an earlier release. For a directory it has
+// has the file's named streams, unless another site has written one. An earlier release wrote no base. For a directory it has
 // that directory's ID and no name. For a named stream it also has that stream, and the file's metadata.
 const pendingDeleteTable = 'x'
 
 func (h *fileHandle) SetPendingDelete(ctx context.Context, isStream bool, deleter *Client) error {
 	return h.runExclusive(ctx, func() error {
 		if deleter != nil {
-			h.recordNewDelete(isStream)
+			h.RecordDeleteRequest(isStream)
 		}
 		if isStream {
 			return h.volume.recordPendingRemoval(ctx, h.node, h.stream, deleter, h.describeRemoval)
@@ -46,10 +46,14 @@ func (h *fileHandle) recordPendingDelete(ctx context.Context) error {
 			t.PutLocal(localKey, nil)
 			return err
 		}
+		base := &record.Version{}
+		if !file.hasRemoteStreamWrite.Load() {
+			base.Streams = shown.Version.Streams
+		}
 		t.putRecord(localKey, &record.Draft{
 			Id: file.pendingDeleteID, DirectoryId: file.key.DirectoryID, Client: encodeClient(*file.deleter),
 			Version: &record.Version{Name: file.name, DataId: namespace.GetDataID(shown.Version)},
-			Base:    &record.Version{Streams: shown.Version.Streams},
+			Base:    base,
 		})
 		return err
 	})

@@ -17,29 +17,39 @@ type RemoteChanges struct {
 	// HasWrittenStream means that the handle's stream has been written since the open, which cancels a delete on close.
 	HasWrittenStream bool
 	// CancelsFileDelete and CancelsStreamDelete mean that the data, or the handle's named stream, has been written since
-	// the last SetPendingDelete of it.
+	// the last RecordDeleteRequest or SetPendingDelete of it.
 	CancelsFileDelete, CancelsStreamDelete bool
 }
 
 // recordRemoteChange precedes setKnownVersion for a version that may be from another site. The caller does not hold n.mu.
-func (n *node) recordRemoteChange(current *record.Version) {
+func (v *Volume) recordRemoteChange(n *node, current *record.Version) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	previous := n.knownVersion
+	hasNewData := !v.haveSameData(previous, current)
 	for _, h := range n.handles {
 		changes := &h.record.remoteChanges
-		hasNewData := !h.volume.haveSameData(previous, current)
 		hasNewStream := h.stream != "" && !haveSameStream(previous.GetStreams(), current.Streams, h.stream)
 		changes.HasAny = true
 		changes.HasWrittenStream = changes.HasWrittenStream || hasNewStream || hasNewData && h.stream == ""
 		changes.CancelsFileDelete = changes.CancelsFileDelete || hasNewData
 		changes.CancelsStreamDelete = changes.CancelsStreamDelete || hasNewStream
 	}
+	if !hasNewData && hasWrittenUserStream(previous, current) {
+		n.hasRemoteStreamWrite.Store(true)
+		n.refreshRecords() // After a later save, recovery could not derive it from knownVersion.
+	}
 }
 
-// recordNewDelete follows the request of a delete through h, which is meant for what other sites have written until now.
-// The caller does not hold node.mu.
-func (h *fileHandle) recordNewDelete(isStream bool) {
+// DeleteRequestRecorder is implemented by the handles of live files.
+type DeleteRequestRecorder interface {
+	// RecordDeleteRequest clears RemoteChanges.CancelsFileDelete, or CancelsStreamDelete if isStream is set, because a delete
+	// is meant for what other sites have written before its request. The next StoreRecord stores that. It does not block.
+	RecordDeleteRequest(isStream bool)
+}
+
+// RecordDeleteRequest implements DeleteRequestRecorder. The caller does not hold node.mu.
+func (h *fileHandle) RecordDeleteRequest(isStream bool) {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	for _, other := range h.node.handles {

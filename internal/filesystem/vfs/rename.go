@@ -232,6 +232,13 @@ func (v *Volume) followRename(file *node, source *record.Version, renamed *snaps
 		handle.spelling = spelling
 		handle.beforeRename = cmp.Or(handle.beforeRename, handle.getSnapshot())
 	}
+	for s := range file.visitSessions {
+		// Only the content relates firstBase to renamed, and a standby has no alias from its local form to its stored one.
+		if first := s.evidence.firstBase; first.GetSaveId() == source.SaveId && first.Content.GetLocalId() != 0 && first.Content.Size == source.Content.GetSize() {
+			s.evidence.firstBase = namespace.CopyVersion(first)
+			s.evidence.firstBase.Content = source.Content
+		}
+	}
 	for _, b := range file.branches {
 		if !b.isNew && b.base.version.SaveId == source.SaveId {
 			b.setBase(renamed)

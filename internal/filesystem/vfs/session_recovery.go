@@ -149,6 +149,7 @@ func (r *reopening) openHandles(view *replica.View, resumable []*recoveredHandle
 		return err
 	}
 	r.node = v.acquireFile(nil, target.key, r.Name, r.Known)
+	r.node.hasRemoteStreamWrite.Store(r.HasRemoteStreamWrite)
 	shown, err := r.node.lookup(view)
 	if r.current = (&snapshot{}); namespace.IsLive(shown.Version) && !r.IsDetached {
 		shown.Version = v.usePendingContent(view, target.key, shown.Version)
@@ -160,8 +161,9 @@ func (r *reopening) openHandles(view *replica.View, resumable []*recoveredHandle
 		h.restoreFields(recovered)
 	}
 	if r.current.version != nil {
+		r.restoreAliases(resumable)
 		if r.hasMissedRemoteChange() {
-			r.node.recordRemoteChange(r.current.version)
+			v.recordRemoteChange(r.node, r.current.version)
 		}
 		r.node.setKnownVersion(r.current.version)
 	}
@@ -176,6 +178,22 @@ func (r *reopening) openHandles(view *replica.View, resumable []*recoveredHandle
 		v.detachFile(r.node, nil)
 	}
 	return err
+}
+
+// restoreAliases lets haveSameData recognize the local content of a recorded version after a rename, which changes its save ID
+// and data ID.
+func (r *reopening) restoreAliases(resumable []*recoveredHandle) {
+	restoreAlias := func(recorded *record.Version) {
+		if shown := r.current.version; recorded.GetSaveId() == shown.SaveId {
+			r.volume.config.Cache.RestoreAlias(recorded.GetContent(), shown.Content)
+		}
+	}
+	for _, h := range resumable {
+		restoreAlias(h.Pinned)
+	}
+	for _, b := range r.decoded.branches {
+		restoreAlias(b.base.version)
+	}
 }
 
 func (h *fileHandle) restoreFields(recovered *recoveredHandle) {

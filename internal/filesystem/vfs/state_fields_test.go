@@ -11,8 +11,9 @@ import (
 // codec.go, or is in a record.OpenFile, record.OpenHandle or record.SessionDescription.
 var stateFields = map[string]statefields.Fields{
 	"vfs.node": {
-		Recorded: "key name isDetached movedAside knownVersion formerPaths handles branches exclusions overwriteStart hasZeroHeader hasJournalMagic pendingDeleteID pendingRemovalIDs deleter",
-		Derived:  "id isReopened referenceCount operationLock directoryID mu closingHandles record unconfirmed hasRemoteStreamWrite",
+		Recorded: "key name isDetached movedAside knownVersion formerPaths handles branches exclusions overwriteStart hasZeroHeader hasJournalMagic " +
+			"pendingDeleteID pendingRemovalIDs deleter hasRemoteStreamWrite",
+		Derived: "id isReopened referenceCount operationLock directoryID mu closingHandles record unconfirmed",
 		// Only a directory has these, and the handles of its streams get no record.
 		Refusing: "streamCopies streamSavers",
 		// lastVersion serves an open in progress. The others choose a spelling, or make a partial read count as a load.

@@ -218,11 +218,24 @@ func (c *Cache) findStored(content *record.Content) *record.Content {
 	if content.Location != nil && len(content.Hash) > 0 {
 		return &record.Content{Size: content.Size, Hash: content.Hash, Location: content.Location}
 	}
-	stored = &record.Content{}
-	if data, exists := c.items.Get(makeAliasKey(content.LocalId)); !exists || record.Decode(data, stored) != nil {
+	return c.findAlias(content.LocalId)
+}
+
+// findAlias returns the stored form of the local content with localID, or nil.
+func (c *Cache) findAlias(localID uint64) *record.Content {
+	stored := &record.Content{}
+	if data, exists := c.items.Get(makeAliasKey(localID)); !exists || record.Decode(data, stored) != nil {
 		return nil
 	}
 	return stored
+}
+
+// RestoreAlias records that stored is the stored form of local, which another member of a pair may have promoted. It does
+// nothing unless local is local content without a hash, and stored is stored content of its size.
+func (c *Cache) RestoreAlias(local, stored *record.Content) {
+	if local.GetLocalId() != 0 && c.GetHash(local) == nil && stored.GetLocalId() == 0 && stored.GetLocation() != nil && stored.Size == local.Size {
+		c.cacheItems(slab.Item{Key: makeAliasKey(local.LocalId), Data: record.Encode(stored)})
+	}
 }
 
 // ResolveAlias returns the stored form of local content that has left the journal, which stays readable once
@@ -245,7 +258,19 @@ func (c *Cache) requireStored(content *record.Content) (*record.Content, error) 
 }
 
 // GetHash returns the hash of content, or nil if it is local and not promoted yet.
-func (c *Cache) GetHash(content *record.Content) []byte { return c.findStored(content).GetHash() }
+func (c *Cache) GetHash(content *record.Content) []byte {
+	if stored := c.findStored(content); stored != nil {
+		return stored.Hash
+	}
+	c.mu.Lock()
+	local := c.contents[content.GetLocalId()]
+	isRecovered := local != nil && local.sealNumber == 0
+	c.mu.Unlock()
+	if !isRecovered {
+		return nil
+	}
+	return c.findAlias(content.LocalId).GetHash() // An earlier process may have promoted it.
+}
 
 func haveSameLocation(a, b *record.Content) bool {
 	return a.GetLocation() != nil && bytes.Equal(a.Hash, b.Hash) && proto.Equal(a.Location, b.Location)

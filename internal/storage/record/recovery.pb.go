@@ -345,10 +345,12 @@ type OpenFile struct {
 	HeldVersions []*HeldVersion `protobuf:"bytes,8,rep,name=held_versions,json=heldVersions,proto3" json:"held_versions,omitempty"`
 	PlannedSaves []*PlannedSave `protobuf:"bytes,9,rep,name=planned_saves,json=plannedSaves,proto3" json:"planned_saves,omitempty"`
 	// If set, the record is no file, and has only a unique id besides.
-	State         *OpenFileState `protobuf:"bytes,10,opt,name=state,proto3" json:"state,omitempty"`
-	FormerPaths   []*FormerPath  `protobuf:"bytes,11,rep,name=former_paths,json=formerPaths,proto3" json:"former_paths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State       *OpenFileState `protobuf:"bytes,10,opt,name=state,proto3" json:"state,omitempty"`
+	FormerPaths []*FormerPath  `protobuf:"bytes,11,rep,name=former_paths,json=formerPaths,proto3" json:"former_paths,omitempty"`
+	// Another site has written a user's named stream while the file was open, so a delete makes a conflict copy.
+	HasRemoteStreamWrite bool `protobuf:"varint,12,opt,name=has_remote_stream_write,json=hasRemoteStreamWrite,proto3" json:"has_remote_stream_write,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *OpenFile) Reset() {
@@ -449,6 +451,13 @@ func (x *OpenFile) GetFormerPaths() []*FormerPath {
 		return x.FormerPaths
 	}
 	return nil
+}
+
+func (x *OpenFile) GetHasRemoteStreamWrite() bool {
+	if x != nil {
+		return x.HasRemoteStreamWrite
+	}
+	return false
 }
 
 // FormerPath is a name that an ancestor of an open file has lost to another site's rename or removal.
@@ -1272,7 +1281,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\afile_id\x18\x03 \x01(\tR\x06fileId\x12\x17\n" +
 	"\aboot_id\x18\x04 \x01(\tR\x06bootId\x12\x1d\n" +
 	"\n" +
-	"is_stopped\x18\x05 \x01(\bR\tisStopped\"\xd6\x03\n" +
+	"is_stopped\x18\x05 \x01(\bR\tisStopped\"\x8d\x04\n" +
 	"\bOpenFile\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x12\x12\n" +
@@ -1286,7 +1295,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\rplanned_saves\x18\t \x03(\v2\x1a.sitefs.record.PlannedSaveR\fplannedSaves\x122\n" +
 	"\x05state\x18\n" +
 	" \x01(\v2\x1c.sitefs.record.OpenFileStateR\x05state\x12<\n" +
-	"\fformer_paths\x18\v \x03(\v2\x19.sitefs.record.FormerPathR\vformerPathsJ\x04\b\x06\x10\a\"\\\n" +
+	"\fformer_paths\x18\v \x03(\v2\x19.sitefs.record.FormerPathR\vformerPaths\x125\n" +
+	"\x17has_remote_stream_write\x18\f \x01(\bR\x14hasRemoteStreamWriteJ\x04\b\x06\x10\a\"\\\n" +
 	"\n" +
 	"FormerPath\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12+\n" +

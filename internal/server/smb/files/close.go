@@ -301,6 +301,9 @@ func (o *open) recordPendingDelete(target, removed *stream) error {
 // setDeletePending marks the stream of o for deletion at its last close. The caller holds node.mu.
 func (s *Server) setDeletePending(o *open) {
 	o.stream.isDeletePending, o.stream.deleter, o.stream.hasRefusedRecreate = true, o.client, false
+	if recorder, isFile := o.handle.(vfs.DeleteRequestRecorder); isFile {
+		recorder.RecordDeleteRequest(o.isNamedStream)
+	}
 	if o.isDirectory {
 		for _, other := range o.node.opens {
 			if other.watcher != nil {

@@ -73,11 +73,11 @@ func (s *Server) invalidateNode(n *node, event vfs.Event) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if event.HasNewData {
-		n.cancelDelete(&n.unnamed)
+		s.cancelDelete(n, &n.unnamed)
 	}
 	for _, name := range event.WrittenStreams {
 		if target := n.findStream(name); target != nil {
-			n.cancelDelete(target)
+			s.cancelDelete(n, target)
 		}
 	}
 	for _, o := range n.opens {
@@ -96,10 +96,12 @@ func (s *Server) invalidateNode(n *node, event vfs.Event) {
 }
 
 // cancelDelete clears the pending delete and each deleteOnClose of target, because they apply to content that
-// another site has replaced. The caller holds mu.
-func (n *node) cancelDelete(target *stream) {
-	if !n.isBusy || target != &n.unnamed {
+// another site has replaced. The caller holds n.mu.
+func (s *Server) cancelDelete(n *node, target *stream) {
+	if target.isDeletePending && (!n.isBusy || target != &n.unnamed) {
 		target.isDeletePending = false
+		// A request between the change and its event has cleared what vfs.RemoteChanges says about it.
+		s.startTask(func() { _ = s.storeRecords(n) }) // A record that cannot be stored is removed.
 	}
 	for _, o := range n.opens {
 		if o.stream == target {
