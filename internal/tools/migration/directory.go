@@ -237,7 +237,7 @@ func (w *worker) listDestination(destination *remote.File, path string) (map[str
 	return entriesByKey, err
 }
 
-// mergeDirectory applies a changed descriptor and changed named streams of source to the copy, unless those were changed there too.
+// mergeDirectory applies the changed descriptor, named streams and extended attributes of source to the copy, unless those were changed there too.
 func (w *worker) mergeDirectory(subject *item, source, destination *openFile) error {
 	recorded := *subject.copied
 	if _, err := w.mergeDescriptor(subject, source, destination, &recorded.copyState); err != nil {
@@ -253,11 +253,33 @@ func (w *worker) mergeDirectory(subject *item, source, destination *openFile) er
 		}
 		recorded.Source.Content.Streams, recorded.Destination.Content.Streams = streams, streams
 	}
-	recorded.Destination.Content.ExtendedAttributes = destination.state.Content.ExtendedAttributes
+	if err := w.mergeExtendedAttributes(subject, source, destination, &recorded.copyState); err != nil {
+		return err
+	}
 	if recorded == *subject.copied {
 		return nil
 	}
 	return w.recordCopy(subject, recorded.DestinationName, recorded.Source, recorded.Destination)
+}
+
+// mergeExtendedAttributes gives the copy of a directory the changed extended attributes of source, unless its own were changed too. It updates recorded.
+func (w *worker) mergeExtendedAttributes(subject *item, source, destination *openFile, recorded *copyState) error {
+	emptyDigest := hashExtendedAttributes(nil) // unknownDirectory has a zero digest.
+	attributes, currentAttributes := source.state.Content.ExtendedAttributes, destination.state.Content.ExtendedAttributes
+	switch {
+	case attributes == currentAttributes:
+	case attributes == cmp.Or(recorded.Source.Content.ExtendedAttributes, emptyDigest):
+		return nil
+	case currentAttributes != cmp.Or(recorded.Destination.Content.ExtendedAttributes, emptyDigest):
+		w.reportProblem(findingConflict, subject, "the destination has other extended attributes, which stay")
+		return nil
+	default:
+		if err := w.writeExtendedAttributes(subject.getDestinationPath(), source.ExtendedAttributes, destination.ExtendedAttributes); err != nil {
+			return fmt.Errorf("set the extended attributes of the copy: %w", err)
+		}
+	}
+	recorded.Source.Content.ExtendedAttributes, recorded.Destination.Content.ExtendedAttributes = attributes, attributes
+	return nil
 }
 
 // finishDirectory sets the times and attributes of the copy, after the changes of its entries that advance those times.

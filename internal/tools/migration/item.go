@@ -52,6 +52,8 @@ func (w *worker) inspectSource(subject *item) (*openFile, error) {
 		err = errors.New("the source may have opened another file with a similar name: rename one of them")
 	case file.Info.Attributes&fscc.AttributeEncrypted != 0 && !file.state.IsDirectory:
 		err = errors.New("the file is encrypted, and its copy would not be")
+	case w.checksTraversal && !w.sourceNames.hasName(subject.getSourcePath(), file.FileID):
+		err = errNewFileID
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

@@ -50,11 +50,10 @@ func (d *directory) isLink(parentID uint64) bool {
 	return parent.subject != nil && parentID != 0 && parentID != d.source.FileID && parentID != parent.source.FileID
 }
 
-// indexClosedDirectories adds subject and everything beneath it to m.closedParents.
-func (m *Migration) indexClosedDirectories(ctx context.Context, subject *item) {
-	listed := &directory{subject: subject, sourcePath: subject.getSourcePath()}
-	var listing remote.Listing
-	err := m.withWorker(ctx, func(w *worker) error {
+// listSourceDirectory sets listed.source if it can open subject, also if it cannot list it.
+func (m *Migration) listSourceDirectory(ctx context.Context, subject *item) (listed *directory, listing remote.Listing, err error) {
+	listed = &directory{subject: subject, sourcePath: subject.getSourcePath()}
+	err = m.withWorker(ctx, func(w *worker) error {
 		file, metadata, err := w.source.OpenForReading(listed.sourcePath)
 		if err != nil {
 			return err
@@ -63,6 +62,12 @@ func (m *Migration) indexClosedDirectories(ctx context.Context, subject *item) {
 		listing, err = file.List()
 		return cmp.Or(err, file.Close())
 	})
+	return listed, listing, err
+}
+
+// indexClosedDirectories adds subject and everything beneath it to m.closedParents.
+func (m *Migration) indexClosedDirectories(ctx context.Context, subject *item) {
+	listed, listing, err := m.listSourceDirectory(ctx, subject)
 	if err != nil {
 		// The copy reports its own directories that cannot be read.
 		if !isNotFound(err) && !remote.HasStatus(err, wire.StatusAccessDenied) {

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"sync"
 	"time"
 
@@ -92,6 +93,7 @@ type Migration struct {
 	filtersListings bool
 	lookUpAccount   accountLookup
 	closedParents   closedParentTable
+	sourceNames     sourceNameSet
 	cancel          context.CancelCauseFunc
 
 	idleWorkers chan *worker
@@ -111,6 +113,7 @@ func New(config Config) *Migration {
 		config: config, records: newRecordStore(config.State), idleWorkers: make(chan *worker, config.ConnectionCount),
 		directorySlots: semaphore.NewWeighted(int64(config.ConnectionCount)), waitingNotices: rate.Sometimes{Interval: 10 * time.Minute},
 		closedParents: closedParentTable{byFileID: map[uint64]*closedParent{}},
+		sourceNames:   sourceNameSet{seed: maphash.MakeSeed(), hashes: map[uint64]struct{}{}},
 	}
 }
 
@@ -157,6 +160,7 @@ func (m *Migration) syncSource(ctx context.Context) error {
 		m.reportProblem(findingSource, &item{parent: &directory{sourcePath: m.config.Source.Path}}, "%v", err)
 	}
 	if m.checksTraversal {
+		m.indexSourceNames(ctx, &item{parent: &directory{sourcePath: m.config.Source.Path}})
 		m.indexClosedDirectories(ctx, &item{parent: &directory{}})
 	}
 	var root *item

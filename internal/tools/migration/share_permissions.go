@@ -9,7 +9,7 @@ import (
 	"sitefs/internal/tools/migration/remote"
 )
 
-// checkSharePermissions fails unless the descriptor of the source's share lets every user change its files. A gateway has no such descriptor.
+// checkSharePermissions fails if the descriptor of the source's share limits some users. A gateway has no such descriptor.
 func checkSharePermissions(ctx context.Context, source remote.Endpoint) error {
 	descriptor, err := queryPipes(ctx, source, func(pipes *remote.Share) (*security.Descriptor, error) {
 		return pipes.QuerySharePermissions(source.Share)
@@ -20,17 +20,27 @@ func checkSharePermissions(ctx context.Context, source remote.Endpoint) error {
 	if descriptor == nil || descriptor.DACL == nil {
 		return nil
 	}
-	var granted uint32
-	for _, entry := range descriptor.DACL.Entries {
-		if entry.Type != security.ACEAllow {
-			break // A denial limits the grants that follow it.
-		}
-		if includesAllUsers(entry.SID) {
-			granted |= security.MapGenericRights(entry.Mask)
-		}
-	}
-	if security.FileModify&^granted != 0 {
+	if !admitsAllUsersEqually(descriptor.DACL) {
 		return errors.New("the share's own permissions keep out users whom the copies admit: move them into the source's ACLs, and open the share to everyone")
 	}
 	return nil
+}
+
+// admitsAllUsersEqually reports whether every user can change the files of a share, or every user can read them and only
+// administrators can change them, as during a cut-over.
+func admitsAllUsersEqually(dacl *security.ACL) bool {
+	var grantedToAll, grantedToSome uint32
+	isAfterDenial := false
+	for _, entry := range dacl.Entries {
+		switch mask := security.MapGenericRights(entry.Mask); {
+		case entry.Type != security.ACEAllow:
+			isAfterDenial = true // A denial limits the grants that follow it.
+		case includesAllUsers(entry.SID) && !isAfterDenial:
+			grantedToAll |= mask
+		case entry.SID != security.Administrators && entry.SID != security.LocalSystem:
+			grantedToSome |= mask
+		}
+	}
+	required := security.FileGenericRead | grantedToSome&security.FileModify
+	return required&^grantedToAll == 0
 }

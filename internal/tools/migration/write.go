@@ -253,6 +253,23 @@ func (w *worker) writeStreams(path string, streams []stream, existingNames []str
 	return nil
 }
 
+// writeExtendedAttributes gives path exactly the extended attributes in encoded, in one request. It has those in existing.
+func (w *worker) writeExtendedAttributes(path string, encoded, existing []byte) error {
+	attributes, status := fscc.ParseExtendedAttributes(encoded)
+	if status != wire.StatusSuccess {
+		return fmt.Errorf("the source's list is invalid: %v", status)
+	}
+	existingAttributes, _ := fscc.ParseExtendedAttributes(existing) // A gateway has validated them.
+	chain := fscc.Chain{Alignment: 4}
+	for _, attribute := range existingAttributes {
+		fscc.ExtendedAttribute{Name: attribute.Name}.AppendTo(&chain)
+	}
+	for _, attribute := range attributes {
+		attribute.AppendTo(&chain)
+	}
+	return w.destination.Update(path, security.FileWriteEA, func(file *remote.File) error { return file.SetExtendedAttributes(chain.Buffer) })
+}
+
 func (w *worker) setBasic(path string, basic remote.Basic) error {
 	return w.destination.Update(path, security.FileWriteAttributes, func(file *remote.File) error { return file.SetBasic(basic) })
 }

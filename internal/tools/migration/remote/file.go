@@ -115,6 +115,11 @@ func (f *File) SetDescriptor(encoded []byte) error {
 	return f.setInfo(infoSecurity, 0, descriptorParts, encoded)
 }
 
+// SetExtendedAttributes applies an encoded list, in which an empty value deletes an attribute.
+func (f *File) SetExtendedAttributes(encoded []byte) error {
+	return f.setInfo(infoFile, classFullEA, 0, encoded)
+}
+
 // Rename moves the file to path.
 func (f *File) Rename(path string, replaces bool) error {
 	name := wire.AppendUTF16(nil, strings.ReplaceAll(path, "/", `\`))
