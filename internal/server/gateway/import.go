@@ -45,9 +45,7 @@ func ImportBucket(ctx context.Context, configuration *config.Config, options Imp
 		return nil, fmt.Errorf("check bucket %q: %w", configuration.Store.Bucket, err)
 	}
 	importConfig := importer.Config{Bucket: bucket, Prefix: configuration.Store.Prefix, Logger: logger, OnFinding: options.OnFinding}
-	if !options.IgnoresMtime {
-		importConfig.ReadMetadata = bucket.ReadMetadata
-	}
+	importConfig.ReadMetadata, importConfig.IgnoresMtime = bucket.ReadMetadata, options.IgnoresMtime
 	var relays *relay.Client
 	if relays, importConfig.Feed, err = newRelayClient(configuration, bucket, volumeID, logger); err != nil {
 		return nil, err

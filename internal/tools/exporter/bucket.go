@@ -13,11 +13,12 @@ import (
 	"sitefs/internal/platform"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/objectstore/s3store"
+	"sitefs/internal/tools/stored"
 )
 
 const (
 	// writeTokenName is the user metadata that holds FileInfo.WriteToken.
-	writeTokenName    = "sitefs-export"
+	writeTokenName    = stored.ExportTokenName
 	compareRangeBytes = 8 << 20
 	// attemptsTimeout ends the retries of a request that the destination refuses for an unknown reason.
 	attemptsTimeout = 2 * time.Minute

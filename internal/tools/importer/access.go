@@ -23,7 +23,7 @@ func (u objectUpdate) applyFileAccess(ctx context.Context, head *record.Version)
 	metadata := merge.CopyMetadata(u.version.Metadata)
 	descriptor := head.GetMetadata().GetSecurityDescriptor()
 	if u.baseHash == nil {
-		metadata.SecurityDescriptor = merge.Restrict(metadata.SecurityDescriptor, descriptor)
+		metadata.SecurityDescriptor = merge.RestrictWithInheritance(metadata.SecurityDescriptor, descriptor)
 		return namespace.WithMetadata(u.version, metadata), nil
 	}
 	keys, err := u.listKeysOfPath()
@@ -46,7 +46,7 @@ func (u objectUpdate) applyFileAccess(ctx context.Context, head *record.Version)
 			if err != nil {
 				return nil, err
 			}
-			descriptor = merge.Restrict(descriptor, limit)
+			descriptor = merge.RestrictWithInheritance(descriptor, limit)
 		}
 	}
 	if !namespace.IsLive(head) { // A revocation on the directory has missed a file that had left it.
@@ -201,7 +201,7 @@ func (u objectUpdate) findSuccessorLimit(ctx context.Context, key namespace.Key)
 		return nil, err
 	}
 	descriptor, err := u.computeInheritedDescriptor(u.directoryID, false)
-	return merge.Restrict(merge.Restrict(descriptor, inherited), successor.SecurityDescriptor), err
+	return merge.RestrictWithInheritance(merge.Restrict(descriptor, inherited), successor.SecurityDescriptor), err
 }
 
 // computeInheritedLimit returns the access that a child without a descriptor inherits both in formerID, which may be

@@ -170,7 +170,7 @@ func (a *adopter) findReplacement(key namespace.Key, removed *record.Directory) 
 	lastRemoved, limit := removed, merge.CopyMetadata(removed.Metadata)
 	restrictLimit := func(holder *record.Directory) {
 		if grantsMore(limit, holder.Metadata) {
-			limit.SecurityDescriptor = merge.Restrict(limit.SecurityDescriptor, holder.Metadata.GetSecurityDescriptor())
+			limit.SecurityDescriptor = merge.RestrictWithInheritance(limit.SecurityDescriptor, holder.Metadata.GetSecurityDescriptor())
 		}
 	}
 	slices.SortFunc(moves, func(a, b *record.FormerLocation) int { return cmp.Compare(a.EndTime, b.EndTime) })
@@ -215,7 +215,7 @@ func (a *adopter) deferReplacement(ctx context.Context, parent targetDirectory, 
 	if err != nil {
 		return targetDirectory{}, err
 	}
-	id, descriptor := deriveID("directory", path, fmt.Sprint(parent.id, removed.Id)), merge.Restrict(inherited, removed.Metadata.GetSecurityDescriptor())
+	id, descriptor := deriveID("directory", path, fmt.Sprint(parent.id, removed.Id)), merge.RestrictWithInheritance(inherited, removed.Metadata.GetSecurityDescriptor())
 	target, err := newTargetDirectory(id, false, descriptor)
 	target.makeDeferred = sync.OnceValue(func() error {
 		if err := parent.makeIfDeferred(); err != nil {

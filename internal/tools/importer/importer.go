@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/feed"
@@ -36,6 +37,8 @@ type Config struct {
 	OnFinding func(Finding)
 	// ReadMetadata returns the user metadata of a version. If it is nil, files get their objects' LastModified.
 	ReadMetadata func(ctx context.Context, key, versionID string) (map[string]string, error)
+	// IgnoresMtime limits ReadMetadata to the recorded destinations of exports.
+	IgnoresMtime bool
 	// ListConcurrency is the number of parallel listings (default 32), and PageSize their MaxKeys.
 	ListConcurrency, PageSize int
 }
@@ -75,8 +78,8 @@ type Importer struct {
 	findingMu sync.Mutex
 	config    Config
 	phase     atomic.Value
-	// exportPrefixes is set by listBucket.
-	exportPrefixes []string
+	// volumeCreationTime is set by listBucket.
+	volumeCreationTime time.Time
 
 	listedCount, listRequestCount, processedCount, processedBytes atomic.Int64
 	newCount, changedCount, unchangedCount, conflictCount         atomic.Int64

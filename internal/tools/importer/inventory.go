@@ -90,8 +90,6 @@ type walker struct {
 	*Importer
 	adopter *adopter
 	stack   []*directory
-
-	isExportReported map[string]bool
 }
 
 func (m *Importer) walkInventory(ctx context.Context, adopter *adopter) (err error) {
@@ -112,9 +110,6 @@ func (m *Importer) walkInventory(ctx context.Context, adopter *adopter) (err err
 }
 
 func (w *walker) visitObject(ctx context.Context, object listedObject) error {
-	if w.skipExportedKey(object.Key) {
-		return nil
-	}
 	w.processedCount.Add(1)
 	w.processedBytes.Add(object.Size)
 	components, file, hasFile := splitKey(object)

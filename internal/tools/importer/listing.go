@@ -50,7 +50,7 @@ func (m *Importer) listBucket(ctx context.Context) (time.Time, error) {
 	}
 	err := group.Wait()
 	if err == nil {
-		m.exportPrefixes, err = m.listExportPrefixes(ctx)
+		err = m.removeExportedObjects(ctx)
 	}
 	return start, err
 }

@@ -30,7 +30,7 @@ type objectUpdate struct {
 }
 
 func (u objectUpdate) store(ctx context.Context) error {
-	if err := u.readWriteTime(ctx, u.version); errors.Is(err, errVersionRemoved) {
+	if err := u.readWriteTime(ctx, u.version); errors.Is(err, errVersionSkipped) {
 		return nil
 	} else if err != nil {
 		return err

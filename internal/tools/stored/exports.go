@@ -12,6 +12,9 @@ import (
 
 const exportKeyPrefix = "exports/"
 
+// ExportTokenName is the user metadata that every exported file has.
+const ExportTokenName = "sitefs-export"
+
 // FormatExportKey returns the key of the empty object which records that prefix, in the volume's own bucket, is the
 // destination of an export.
 func FormatExportKey(prefix string) string { return exportKeyPrefix + url.QueryEscape(prefix) }
