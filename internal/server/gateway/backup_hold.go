@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -30,8 +31,14 @@ const (
 // BeginBackup protects the volume's present state from deletion until EndBackup, and returns an instant that is past on the
 // store's clock. It writes the hold, that instant and the pointer to the snapshot of that instant into outputDirectory.
 func BeginBackup(ctx context.Context, configuration *config.Config, name, outputDirectory string) (instant time.Time, err error) {
+	hostName, err := os.Hostname()
+	if err != nil {
+		return instant, err
+	}
+	// The script's file lock excludes the other backups of this owner.
+	owner := fmt.Sprintf("user %d on %s", os.Getuid(), hostName)
 	err = withVolume(ctx, configuration, func(_, store objectstore.Store) error {
-		hold, startTime, err := backuphold.Acquire(ctx, platform.System{}, store, name)
+		hold, startTime, err := backuphold.Acquire(ctx, platform.System{}, store, name, owner)
 		if err != nil {
 			return err
 		}

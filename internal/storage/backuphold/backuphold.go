@@ -6,6 +6,7 @@
 package backuphold
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	// Prefix has one key for each backup's name. A hold is a random body, and a release an empty one, because the
+	// Prefix has one key for each backup's name. A hold is a random line and its owner, and a release an empty one, because the
 	// credentials of a gateway cannot delete.
 	Prefix = "backup-holds/"
 	// Lifetime bounds the effect of a backup that was killed and is never repeated.
@@ -27,26 +28,39 @@ const (
 // ErrLost means that objects may have been deleted during the backup.
 var ErrLost = errors.New("the backup's hold has expired, or another backup with the same name has replaced it")
 
+// ErrHeld means that another owner's backup may still write to the same destination.
+var ErrHeld = errors.New("another backup with this name has not ended")
+
 // Hold identifies one run of a backup.
 type Hold struct {
 	Key  string `json:"key"`
 	ETag string `json:"etag"`
 }
 
-// Acquire writes the hold of the backup called name, in place of an earlier one. startTime is on the store's clock.
-// store is under the sitefs prefix.
-func Acquire(ctx context.Context, runtime platform.Runtime, store objectstore.Store, name string) (hold Hold, startTime time.Time, err error) {
+// Acquire writes the hold of the backup called name, in place of an earlier one of owner, who must ensure that its run has ended.
+// It returns ErrHeld for another owner's hold. startTime is on the store's clock. store is under the sitefs prefix.
+func Acquire(ctx context.Context, runtime platform.Runtime, store objectstore.Store, name, owner string) (hold Hold, startTime time.Time, err error) {
 	hold.Key = fmt.Sprintf("%s%.16x", Prefix, sha256.Sum256([]byte(name)))
-	body := fmt.Appendf(nil, "%016x\n", runtime.Uint64())
+	body := fmt.Appendf(nil, "%016x\n%s", runtime.Uint64(), owner)
 	var object objectstore.Object
+	var refusal error
 	err = objectstore.Retry(ctx, runtime, func(ctx context.Context) error {
-		version, err := store.Put(ctx, hold.Key, body, objectstore.Condition{})
+		current, err := store.Get(ctx, hold.Key, objectstore.GetOptions{})
+		if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+			return err
+		}
+		_, currentOwner, _ := bytes.Cut(current.Body, []byte("\n"))
+		if len(current.Body) > 0 && string(currentOwner) != owner && runtime.Now().Sub(current.LastModified) <= Lifetime {
+			refusal = fmt.Errorf("%w: %s began it at %s; if it was killed, repeat it there or delete this key", ErrHeld, currentOwner, current.LastModified.UTC().Format(time.RFC3339))
+			return nil
+		}
+		version, err := store.Put(ctx, hold.Key, body, objectstore.ExpectETag(current.ETag))
 		if hold.ETag = version.ETag; err == nil {
 			object, err = store.Get(ctx, hold.Key, objectstore.GetOptions{VersionID: version.VersionID})
 		}
 		return err
 	})
-	if err != nil {
+	if err = errors.Join(err, refusal); err != nil {
 		return hold, startTime, fmt.Errorf("write %q: %w", hold.Key, err)
 	}
 	return hold, object.LastModified, nil

@@ -16,7 +16,7 @@ func TestBackupFailsUnlessItsHoldHasLasted(t *testing.T) {
 		ctx, runtime, store := t.Context(), platform.System{}, memstore.New(time.Now)
 		acquireHold := func(name string) (Hold, time.Time) {
 			time.Sleep(time.Hour)
-			hold, startTime, err := Acquire(ctx, runtime, store, name)
+			hold, startTime, err := Acquire(ctx, runtime, store, name, "root@london")
 			require.NoError(t, err)
 			return hold, startTime
 		}
@@ -28,6 +28,8 @@ func TestBackupFailsUnlessItsHoldHasLasted(t *testing.T) {
 		replaced, _ := acquireHold("daily")
 		daily, dailyTime := acquireHold("daily")
 		weekly, weeklyTime := acquireHold("weekly")
+		_, _, err := Acquire(ctx, runtime, store, "daily", "root@oslo")
+		require.ErrorIs(t, err, ErrHeld)
 		require.ErrorIs(t, replaced.Release(ctx, runtime, store), ErrLost)
 		requireLimit(dailyTime)
 		require.NoError(t, daily.Release(ctx, runtime, store))
@@ -35,5 +37,7 @@ func TestBackupFailsUnlessItsHoldHasLasted(t *testing.T) {
 		time.Sleep(Lifetime + time.Second)
 		requireLimit(time.Time{})
 		require.ErrorIs(t, weekly.Release(ctx, runtime, store), ErrLost)
+		_, _, err = Acquire(ctx, runtime, store, "daily", "root@oslo")
+		require.NoError(t, err, "the earlier hold is released")
 	})
 }

@@ -97,7 +97,7 @@ func TestCollectionKeepsWhatARunningBackupReads(t *testing.T) {
 				for range 8 {
 					applyRandomChange(f, random, openHandles)
 				}
-				hold, _, err := backuphold.Acquire(t.Context(), platform.System{}, f.Store, "backup")
+				hold, _, err := backuphold.Acquire(t.Context(), platform.System{}, f.Store, "backup", "owner")
 				require.NoError(t, err)
 				time.Sleep(2 * time.Second)
 				needed := listNeededVersions(f)

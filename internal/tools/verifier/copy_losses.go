@@ -11,7 +11,6 @@ import (
 	"sitefs/internal/platform"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
-	"sitefs/internal/tools/importer"
 	"sitefs/internal/tools/stored"
 )
 
@@ -26,7 +25,7 @@ func (v *Verifier) checkCopyLosses(ctx context.Context) error {
 	if err := v.reportNotices(); err != nil || v.config.BackupInstant.IsZero() {
 		return err
 	}
-	return objectstore.VisitKeys(ctx, platform.System{}, v.volume.Store, record.EntryPrefix, concurrency, v.reportLaterImports)
+	return objectstore.VisitKeys(ctx, platform.System{}, v.volume.Store, record.EntryPrefix, concurrency, v.checkReplacedImports)
 }
 
 // reportNotices names the edits that survive only in history. The original bucket keeps them after a backup, so they then count as no finding.
@@ -65,22 +64,28 @@ func (v *Verifier) getChildPath(directoryID uint64, name string) (string, error)
 	return name, nil
 }
 
-// reportLaterImports reports an entry that `sitefs import` has changed since Config.BackupInstant. The backup has the file of that
-// instant and the plain object of a later time, which checkCopyability no longer finds.
-func (v *Verifier) reportLaterImports(ctx context.Context, versions []objectstore.ObjectInfo) error {
+// checkReplacedImports checks the files that were replaced, renamed or deleted at one key since Config.BackupInstant. The backup has
+// the files of that instant and the plain objects of a later time, and checkFiles sees only current files.
+func (v *Verifier) checkReplacedImports(ctx context.Context, versions []objectstore.ObjectInfo) error {
 	for _, version := range versions {
 		if version.IsDeleteMarker || version.LastModified.Before(v.config.BackupInstant.Truncate(time.Second)) {
 			continue
 		}
 		object, err := history.ReadEntry(ctx, v.volume.Store, version.Key, version.VersionID)
-		if errors.Is(err, objectstore.ErrNotFound) || stored.IsDamage(err) { // checkHeads reports damage.
+		var source stored.Source
+		if err == nil && object.Header.Parent.GetContent().GetSize() > 0 {
+			source, err = v.volume.LoadSource(ctx, object.Header.Parent.Content)
+		}
+		if errors.Is(err, objectstore.ErrNotFound) || stored.IsDamage(err) { // It was collected, or checkHeads reports damage.
 			continue
 		} else if err != nil {
 			return err
 		}
-		if header := object.Header; header.Head.Site == importer.Site && header.Head.User == "" {
-			v.report(KindImport, header.Path, "the key was imported during the backup, which may lack the content of its file: repeat the backup")
-			break
+		if adopted := source.Manifest.GetAdopted(); adopted != nil {
+			subject := object.Header.Path + " (as of the backup's instant)"
+			if err := v.reportDamage(KindImport, subject, v.checkCopyability(ctx, subject, adopted)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -1,7 +1,8 @@
 """Gateways over a private MinIO on loopback. Requires minio and rclone in PATH, and SITEFS_BIN.
 
 The backup commands are read from the first sh block of SITEFS_BACKUP_PAGE, or of docs/backup.md beside
-SITEFS_BIN. If neither exists, DEFAULT_BACKUP_SCRIPT is used, which is that block at commit 3c69b17.
+SITEFS_BIN. If neither exists, programs with `begin-backup` get this repository's page, and earlier ones
+DEFAULT_BACKUP_SCRIPT, which is that block at commit 3c69b17.
 """
 import types, datetime, hashlib, hmac, http.client, json, os, re, shutil, signal, socket, subprocess, sys, tempfile, threading, time, traceback, urllib.parse
 from xml.etree import ElementTree
@@ -28,6 +29,8 @@ os.environ.update(AWS_EC2_METADATA_DISABLED="true", AWS_ACCESS_KEY_ID=ACCESS_KEY
 
 def load_backup_script():
     page_path = os.environ.get("SITEFS_BACKUP_PAGE", f"{BIN_DIRECTORY}/../docs/backup.md")
+    if not os.path.exists(page_path) and b"begin-backup" in subprocess.check_output([f"{BIN_DIRECTORY}/sitefs", "--help"]):
+        page_path = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../../docs/backup.md")
     return re.search(r"```sh\n(.*?)```", open(page_path).read(), re.DOTALL)[1] if os.path.exists(page_path) else DEFAULT_BACKUP_SCRIPT
 
 
