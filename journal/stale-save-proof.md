@@ -34,3 +34,4 @@ The matrix does not count auxiliary notices, has no real archives, and none of i
 - A partial save is compared with the last two versions that its device has loaded, and a merged one with the last. With more, it gets at least an auxiliary notice.
 - A handle that locks and reads gets a listed notice for a change from its own office. It also does if another office's change lies beneath a colleague's later partial save.
 - A record that has expired gives a listed notice ([journal-2](bugs/journal-2.md)).
+- Databases get a listed notice in three more cases: [saves9-1](bugs/saves9-1.md) and [saves9-2](bugs/saves9-2.md).

@@ -6,3 +6,4 @@
 - **Fix:** only a flush or close of the data, or 20 s without a write, publishes a draft whose device has gone on with that save. That covers a save in place from offset 0 too.
 - **Cost:** the later change can appear before such a flush. A change between the flush and the next write still publishes it, since a finished save sends the same requests.
 - **Test:** `open_files/change_beside_flushed_overwrite_publishes_half.py` and `TestNoOtherChangePublishesHalfOfFlushedSave`.
+- **Later:** a save in place is held for at most 20 s ([saves9-9](saves9-9.md)).

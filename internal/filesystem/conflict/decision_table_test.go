@@ -82,6 +82,8 @@ func getRequiredProtection(e *Evidence, results *comparisonResults) protection {
 	switch {
 	case isProven && (origin == OriginNewer || !isStale):
 		return protectionNone
+	case !isStale && e.Record == RecordBoth && e.Patch.IsLocked && e.Patch.HasRead && e.Patch.IsLocalVersion:
+		return protectionListedNotice
 	case isStale && !origin.HoldsChanges(), origin == OriginOlder && results[CompareEqualToLoadedCopy] != OriginNewer:
 		return protectionCopy
 	}
@@ -100,7 +102,7 @@ func getRequiredPatchProtection(e *Evidence, results *comparisonResults, lacksVe
 		return protectionListedNotice
 	case written == OriginNewer || unread == OriginNewer:
 		return protectionAuxiliaryNotice
-	case e.Patch.IsLocked && e.Patch.HasRead && e.Patch.IsLocalVersion:
+	case e.Patch.HasRead && (e.Patch.IsLocked && e.Patch.IsLocalVersion || e.Patch.UsesJournal), e.Patch.IsLocalVersion && results[CompareUpdatedRanges] == OriginNewer:
 		return protectionListedNotice
 	case lacksVersion && (unread == OriginOlder || unread == unaskedOrigin && written == OriginOlder && e.IsOtherVersionKnown && !e.Patch.FollowsPatch):
 		return protectionCopy
@@ -134,6 +136,9 @@ func TestEveryDecisionMeetsTheTable(t *testing.T) {
 		"partial save": {OperationSave, func(e *Evidence) []*bool {
 			return []*bool{&e.IsOwnSave, &e.Patch.OverwritesData, &e.Patch.IsLocked, &e.Patch.FollowsPatch, &e.Patch.IsBesideWriter, &e.Patch.IsLocalVersion,
 				&e.Patch.HasRead, &e.Patch.OverwritesUnreadData, &e.Patch.OverwritesMostData}
+		}},
+		"transaction": {OperationSave, func(e *Evidence) []*bool {
+			return []*bool{&e.Patch.OverwritesData, &e.Patch.IsLocked, &e.Patch.UsesJournal, &e.Patch.IsIncrement, &e.Patch.IsLocalVersion, &e.Patch.HasRead}
 		}},
 		"programs": {OperationSave, func(e *Evidence) []*bool {
 			p := &e.Programs

@@ -166,6 +166,10 @@ type PatchEvidence struct {
 	OverwritesMostData bool
 	// IsLocked is set if the device has taken a byte-range lock, or writes under a rollback journal.
 	IsLocked bool
+	// UsesJournal is set in the second case.
+	UsesJournal bool
+	// IsIncrement is set if the writes start at the end of the device's view.
+	IsIncrement bool
 	// HasRead is set if the handle has read any of the version.
 	HasRead bool
 	// FollowsPatch is set if the device has updated the file in place since it last loaded it.
@@ -229,6 +233,8 @@ const (
 	CompareReadRanges
 	// CompareReadPages is CompareReadRanges with the reads by which a client's cache may have filled the pages of the patch.
 	CompareReadPages
+	// CompareUpdatedRanges is CompareReadRanges for the bytes that the handle has read and then written.
+	CompareUpdatedRanges
 	// CompareLastLoad is CompareContents with the version that the device had loaded before its own save.
 	CompareLastLoad
 	// CompareEarlierLoad is CompareContents with the version that it had loaded before that one.

@@ -146,6 +146,12 @@ func decideSave(evidence Evidence, compare Comparer) Decision {
 	if decision.Verdict != VerdictDiverged && evidence.IsOwnSave {
 		return Decision{}
 	}
+	// A database that compacts itself under a lock has just read this office's version, and moves its pages.
+	patch := evidence.Patch
+	mayBeCompaction := verdict == VerdictAmbiguous && evidence.Record == RecordBoth && patch.IsLocked && patch.HasRead && patch.IsLocalVersion
+	if decision.Verdict == VerdictDiverged && mayBeCompaction {
+		return markReplaced
+	}
 	return decision
 }
 
@@ -208,8 +214,9 @@ func decidePatch(evidence Evidence, compare Comparer) Decision {
 		return markReplaced
 	}
 	// After a read of a change, the written bytes may include it. Beside another writer, the version may hold earlier writes
-	// of this handle.
-	return Decision{Verdict: VerdictDiverged, Rebases: origin == OriginOlder && !patch.IsBesideWriter && compare(CompareReadPages) == OriginOlder}
+	// of this handle. A program that reads a header may have read its record through another handle.
+	followsView := origin == OriginOlder && !patch.IsBesideWriter && compare(CompareReadPages) == OriginOlder
+	return Decision{Verdict: VerdictDiverged, Rebases: followsView && (!patch.HasRead || patch.IsIncrement)}
 }
 
 // decideSharedWrite judges a handle that reads the writes of other devices, as on any file server. Its device may still lack
@@ -238,6 +245,12 @@ func decideUnreadWrites(verdict Verdict, patch PatchEvidence, compare Comparer) 
 		return markReplaced
 	// Locks order the writers of one office, whose database reads its header and then reuses free pages unread.
 	case patch.IsLocked && patch.HasRead && patch.IsLocalVersion:
+		return markReplaced
+	// So does a rollback journal's transaction in any office, which starts from the current header.
+	case patch.UsesJournal && patch.HasRead:
+		return markReplaced
+	// A database that locks another file reads the change counter of its header, and writes the next.
+	case patch.IsLocalVersion && compare(CompareUpdatedRanges) == OriginNewer:
 		return markReplaced
 	}
 	return Decision{Verdict: VerdictDiverged}

@@ -270,7 +270,7 @@ func (s *Session) Close() (effects Effects) {
 	stream.sessions = slices.DeleteFunc(stream.sessions, func(other *Session) bool { return other == s })
 	*s = Session{
 		Owner: s.Owner, number: s.number, readVector: s.readVector, hasRead: s.hasRead, hasReadFirst: s.hasReadFirst,
-		hasReadBeforeMerge: s.hasReadBeforeMerge, hasLocked: s.hasLocked,
+		hasReadView: s.hasReadView, hasReadBeforeMerge: s.hasReadBeforeMerge, hasLocked: s.hasLocked,
 	}
 	stream.releaseUnused(&effects)
 	return effects

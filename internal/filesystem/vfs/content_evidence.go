@@ -63,7 +63,8 @@ func (t *transaction) compareSave(check *saveCheck, kind conflict.Comparison) (c
 		return t.comparePredecessor(check, request)
 	case conflict.CompareSaveOrDefer:
 		return t.compareOrDefer(check, request)
-	case conflict.CompareWrittenRanges, conflict.CompareUnreadRanges, conflict.CompareReadRanges, conflict.CompareReadPages:
+	case conflict.CompareWrittenRanges, conflict.CompareUnreadRanges, conflict.CompareReadRanges, conflict.CompareReadPages,
+		conflict.CompareUpdatedRanges:
 		return t.comparePatch(check, kind)
 	case conflict.CompareEqualToLoadedCopy:
 		if err := t.volume.selectLoadedCopies(t.View, check.key, check.client, request); err != nil {

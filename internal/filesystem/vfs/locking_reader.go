@@ -8,8 +8,9 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// A pinned handle that asks for a session gets only the changes of devices that lock. That holds before its first read too,
-// because its client knows the size, and may have read from its cache. The functions of this file need node.mu.
+// A pinned handle that asks for a session gets only the changes of devices that lock, or that read and then update in place.
+// That holds before its first read too, because its client knows the size, and may have read from its cache.
+// The functions of this file need node.mu.
 
 // readsStreamOf reports whether version, which may be nil, is known to have the bytes that the pinned handle h reads.
 func (h *fileHandle) readsStreamOf(version *record.Version) bool {
@@ -25,8 +26,8 @@ func (v *Volume) hasSameStreamBytes(stream string, a, b *record.Version) bool {
 	return haveSameStream(a.Streams, b.Streams, stream)
 }
 
-// mayMoveTo reports whether version has the bytes that the pinned handle h reads, or only the changes of this site's
-// locking devices beyond them.
+// mayMoveTo reports whether version has the bytes that the pinned handle h reads, or only such changes of this site's
+// devices beyond them.
 func (h *fileHandle) mayMoveTo(version *record.Version) bool {
 	return version.GetSaveId() == h.joinedSaveID || h.readsStreamOf(version)
 }
@@ -52,13 +53,18 @@ func (h *fileHandle) wouldMixVersions(b *branch) bool {
 }
 
 // missesUnlockedWrites reports whether a client that has not locked the file has made changes in b that are neither in its
-// base nor in what the pinned handle h reads.
+// base nor in what the pinned handle h reads. It ignores updates in place after a read: a database on a Linux mount with nobrl
+// takes no lock.
 func (h *fileHandle) missesUnlockedWrites(b *branch) bool {
 	stream := b.findStream(h.stream)
 	if stream == nil {
 		return false
 	}
+	hasOverwrite := b.flushedOverwriter != nil || slices.ContainsFunc(stream.sessions, func(s *session) bool { return s.hasEmptied })
 	return slices.ContainsFunc(stream.state.ListUnlockedWriters(h.readsStreamOf(b.getCommitted())), func(writer *openfile.Session) bool {
+		if writer.ReadsBeforeWriting() && !hasOverwrite {
+			return false
+		}
 		return !slices.ContainsFunc(h.node.handles, func(other *fileHandle) bool { return other.hasLocked && other.client.getWriter() == writer.Owner })
 	})
 }

@@ -2,13 +2,16 @@ package vfs
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/platform"
+	"sitefs/internal/storage/record"
 )
 
 // keepMixedSaves durably keeps the contents that the handle's session has mixed, unless another of its handles can still
@@ -33,8 +36,9 @@ func (h *fileHandle) keepMixedSaves(ctx context.Context) error {
 	return h.volume.sync(ctx)
 }
 
-// keepUnrebasedPatch covers a stale patch through a handle that has locked or read a change. Its bytes may depend on the current
-// version, so it goes on top of that. The device's view with the same writes becomes a conflict copy. It can fail like getOrigin.
+// keepUnrebasedPatch covers a stale patch through a handle that has locked or read. Its bytes may depend on the current
+// version, so it goes on top of that. The device's view with the same writes becomes a conflict copy, or a cut-off save if the
+// handle has read only unchanged bytes. It can fail like getOrigin.
 func (t *transaction) keepUnrebasedPatch(check *saveCheck) error {
 	isStalePatch := check.Verdict == conflict.VerdictDiverged && check.origins[conflict.CompareWrittenRanges] == conflict.OriginOlder
 	if !isStalePatch || check.Rebases || check.rebased != nil || check.evidence.Patch.IsBesideWriter {
@@ -51,6 +55,11 @@ func (t *transaction) keepUnrebasedPatch(check *saveCheck) error {
 	}
 	version := proto.CloneOf(check.incoming)
 	version.Content, version.SaveId = content, platform.NewID(t.volume.config.Runtime)
+	if check.origins[conflict.CompareReadPages] == conflict.OriginOlder { // The program may have no such document.
+		detail := fmt.Sprintf("a partial write met a newer version; the gateway keeps the loaded version with that write, %d bytes, for recovery", namespace.DataSize(version))
+		t.addCutOffSave(&record.Draft{Id: version.SaveId, DirectoryId: check.key.DirectoryID, Version: version}, version.User, detail)
+		return nil
+	}
 	version.Site = t.volume.config.Replica.Site()
 	return t.keepUnmerged(replacement{client: check.client, directoryID: check.key.DirectoryID, version: version, kind: replacesState})
 }

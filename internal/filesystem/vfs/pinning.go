@@ -101,14 +101,19 @@ func (h *fileHandle) isSameWriter(writer *fileHandle) bool {
 // pinReaders moves readers from the branch of h to its last flush or version. It needs both locks of the node.
 func (h *fileHandle) pinReaders(readers []*fileHandle) {
 	b, contents := h.branch, h.volume.config.Cache
+	isUpdate := h.session.state.ReadsBeforeWriting() && !h.session.hasEmptied
 	for _, other := range readers {
+		wouldGoBackwards := other.session.hasReadUnflushedWrites(h.session)
+		if wouldGoBackwards && isUpdate && other.session.evidence.followsUpdates { // Its next lock would take in this update anyway.
+			continue
+		}
 		committed := b.getCommitted()
 		contents.Retain(committed.Content)
 		if other.pinned != nil {
 			contents.Release(other.pinned.version.Content)
 		}
 		contents.Release(other.appended.version.GetContent())
-		other.isInvalidated = other.isInvalidated || other.session.hasReadUnflushedWrites(h.session) // It would go backwards.
+		other.isInvalidated = other.isInvalidated || wouldGoBackwards
 		other.session.releaseHandle()
 		other.branch, other.session, other.appended = nil, nil, appendedData{}
 		other.pinned, other.joinedSaveID = &snapshot{version: committed}, b.base.version.GetSaveId()

@@ -55,8 +55,9 @@ func (b *branch) isOverwriteContinued() bool {
 	if b.flushedOverwriter != nil {
 		return b.findDeviceSession("", *b.flushedOverwriter).isDirty()
 	}
-	flushed := b.flushedChange.written
-	if !b.flushed.GetIsDataModified() || len(flushed) != 1 || flushed[0].start > 0 || flushed[0].end >= namespace.DataSize(b.base.version) {
+	// A program that fills the records of a file in order sends the same requests without end, and its flush must be published.
+	flushed, isOverdue := b.flushedChange.written, b.volume.now().Sub(b.firstFlushTime).Abs() >= openfile.HiddenTimeout
+	if isOverdue || !b.flushed.GetIsDataModified() || len(flushed) != 1 || flushed[0].start > 0 || flushed[0].end >= namespace.DataSize(b.base.version) {
 		return false
 	}
 	s := b.findDeviceSession("", b.flushedBy.client)

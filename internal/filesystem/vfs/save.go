@@ -19,7 +19,7 @@ func copyDraft(draft *record.Draft) *record.Draft {
 	return &record.Draft{
 		Id: draft.Id, DirectoryId: draft.DirectoryId, Version: draft.Version, Client: draft.Client, IsBaseShared: draft.IsBaseShared, FirstBase: draft.FirstBase,
 		Base: draft.Base, WasBaseRecent: draft.WasBaseRecent, IsNew: draft.IsNew, IsDataModified: draft.IsDataModified, KeptBytes: draft.KeptBytes,
-		WasTruncated: draft.WasTruncated, HasUnloadedWrites: draft.HasUnloadedWrites, IsLocked: draft.IsLocked,
+		WasTruncated: draft.WasTruncated, HasUnloadedWrites: draft.HasUnloadedWrites, IsLocked: draft.IsLocked, UsesJournal: draft.UsesJournal,
 		OverwrittenRanges: draft.OverwrittenRanges, ReadRanges: draft.ReadRanges, StreamWrites: draft.StreamWrites, EarlierSeriesIds: draft.EarlierSeriesIds,
 	}
 }

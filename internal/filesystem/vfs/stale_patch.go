@@ -75,6 +75,7 @@ func (t *transaction) describeWrites(check *saveCheck) (err error) {
 		OverwritesData: overwritesData(draft, size), IsLocked: draft.IsLocked, FollowsPatch: check.found.Record.GetUnloadedDataId() != 0,
 		IsBesideWriter:     draft.FirstBase != nil && !t.volume.haveSameData(draft.FirstBase, check.getOriginal()),
 		OverwritesMostData: coversMostData(written, check.replaced.version), HasRead: len(draft.ReadRanges) > 0,
+		UsesJournal: draft.UsesJournal, IsIncrement: len(written) > 0 && written[0].start == check.getView().getSize(),
 		OverwritesUnreadData: len(listUnreadRanges(draft).clip(size)) > 0,
 		IsLocalVersion:       t.volume.isLocalVersion(check.found, cmp.Or(draft.FirstBase, check.getOriginal())),
 	}
@@ -213,6 +214,9 @@ func (t *transaction) comparePatch(check *saveCheck, kind conflict.Comparison) (
 			return comparisonResult{origin: origin}
 		}
 		return t.getOrigin(request)
+	}
+	if kind == conflict.CompareUpdatedRanges {
+		read = written.subtract(listUnreadRanges(check.draft))
 	}
 	if len(read) > 0 && read.countBytes() >= conflict.GetLoadBytes(current.size, 0) {
 		return conflict.OriginNewer, nil

@@ -119,6 +119,7 @@ func (s *session) fillEvidence(draft *record.Draft, planned openfile.Draft) (cha
 		draft.FirstBase = evidence.firstBase
 	}
 	draft.WasTruncated, draft.IsLocked = evidence.wasTruncated, evidence.hasLocked || evidence.usesJournal
+	draft.UsesJournal = evidence.usesJournal
 	isPartial := conflict.KeepsOtherBytes(planned.Size-own.clip(planned.Size).countBytes(), planned.Size)
 	hasLoaded := evidence.read.countBytes() >= conflict.GetLoadBytes(planned.Size, 0)
 	draft.HasUnloadedWrites = hasOtherWrites && isPartial && planned.Size > 0 && !hasLoaded

@@ -376,6 +376,8 @@ type Draft struct {
 	ReadRanges        []int64 `protobuf:"varint,93,rep,packed,name=read_ranges,json=readRanges,proto3" json:"read_ranges,omitempty"`
 	// The client has taken a byte-range lock, or writes under a rollback journal.
 	IsLocked bool `protobuf:"varint,94,opt,name=is_locked,json=isLocked,proto3" json:"is_locked,omitempty"`
+	// The writes are those of an SQLite transaction with a rollback journal.
+	UsesJournal bool `protobuf:"varint,96,opt,name=uses_journal,json=usesJournal,proto3" json:"uses_journal,omitempty"`
 	// One for each named stream and device that has written it since base. Earlier releases recorded none.
 	StreamWrites []*StreamWrite `protobuf:"bytes,95,rep,name=stream_writes,json=streamWrites,proto3" json:"stream_writes,omitempty"`
 	// The last save ID of each earlier series of this draft. See namespace.DraftSeries.
@@ -543,6 +545,13 @@ func (x *Draft) GetReadRanges() []int64 {
 func (x *Draft) GetIsLocked() bool {
 	if x != nil {
 		return x.IsLocked
+	}
+	return false
+}
+
+func (x *Draft) GetUsesJournal() bool {
+	if x != nil {
+		return x.UsesJournal
 	}
 	return false
 }
@@ -1299,7 +1308,7 @@ const file_local_proto_rawDesc = "" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1a\n" +
 	"\bdocument\x18< \x01(\tR\bdocument\x12$\n" +
-	"\x0eearly_save_ids\x18= \x03(\x06R\fearlySaveIds\"\x8b\a\n" +
+	"\x0eearly_save_ids\x18= \x03(\x06R\fearlySaveIds\"\xae\a\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x120\n" +
@@ -1322,7 +1331,8 @@ const file_local_proto_rawDesc = "" +
 	"\x12overwritten_ranges\x18\\ \x03(\x03R\x11overwrittenRanges\x12\x1f\n" +
 	"\vread_ranges\x18] \x03(\x03R\n" +
 	"readRanges\x12\x1b\n" +
-	"\tis_locked\x18^ \x01(\bR\bisLocked\x12?\n" +
+	"\tis_locked\x18^ \x01(\bR\bisLocked\x12!\n" +
+	"\fuses_journal\x18` \x01(\bR\vusesJournal\x12?\n" +
 	"\rstream_writes\x18_ \x03(\v2\x1a.sitefs.record.StreamWriteR\fstreamWrites\x12-\n" +
 	"\x12earlier_series_ids\x18\x8c\x01 \x03(\x06R\x10earlierSeriesIdsJ\x04\b\t\x10\n" +
 	"\"\x95\x02\n" +

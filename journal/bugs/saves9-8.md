@@ -1,0 +1,8 @@
+# saves9-8: a record update reverts the live file
+
+- **Found by:** A model tester of the fixes to stale saves and readers.
+- **Symptom:** A user read a current record through one handle, and an unchanged header through another, which then updated the record. The name went back to the loaded version with that write.
+- **Cause:** The fix of [saves6-8](saves6-8.md) applied the writes to the loaded version after any read of unchanged bytes. A partial read through another handle is not recorded.
+- **Fix:** After a read, only writes that start at the loaded end are applied to the loaded version. Otherwise that document is a cut-off save, as at df049876.
+- **Cost:** The replaced version still gets a needless copy. By the code, a handle that reads nothing still reverts the name, as at df049876.
+- **Test:** `test/regression/run.py saves9-8` and `stale_patches.txt`.
