@@ -4,7 +4,9 @@ import "slices"
 
 // ReadsBeforeWriting reports whether the device has read through the session before its first change, as a database does. The session
 // may be closed.
-func (s *Session) ReadsBeforeWriting() bool { return s.hasReadView && (s.hasReadFirst || s.counter == 0) }
+func (s *Session) ReadsBeforeWriting() bool {
+	return s.hasReadView && (s.hasReadFirst || s.counter == 0)
+}
 
 // ListUnlockedWriters returns the sessions without a lock whose writes a new session could read beyond the head or, with
 // skipsVisible, beyond what GetVisible returns. They may be closed.
