@@ -4,4 +4,4 @@
 - **Cause:** Any move by another site within 5 minutes of a swap counted as making the swap void.
 - **Fix:** Nothing is restored if the index has the swap's new name as a former location of the directory.
 - **Remains:** A volume of format version 1 has no former locations.
-- **Test:** `directories/rename_of_archive_restores_deleted_files.py`.
+- **Tests:** `TestRenameRestoresNoDeleteThatItsSiteHadSeen` in `test/scenarios/directory_repairs_test.go`, `directories/rename_of_archive_restores_deleted_files.py`.

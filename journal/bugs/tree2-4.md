@@ -4,4 +4,4 @@
 - **Cause:** The deleting gateway restored all of its client's deletes of the last hour.
 - **Fix:** A move carries its gateway's feed position in the optional `seen_sequence`. Deletes at or below it stay.
 - **Remains:** All are still restored if the move comes from df049876 or in a snapshot, or if the deleting gateway crashes as it applies the move. A file that both sites delete during the race can come back. Restores are not reported.
-- **Test:** `directories/racing_rename_restores_earlier_delete.py`.
+- **Tests:** `TestRenameRestoresNoDeleteThatItsSiteHadSeen` in `test/scenarios/directory_repairs_test.go`, `directories/racing_rename_restores_earlier_delete.py`.

@@ -4,4 +4,4 @@
 - **Cause:** The repair moved each file to the nearest ancestor that the successor had.
 - **Fix:** A directory whose path the successor lacks stays whole. The old directory comes back with it, and is reported.
 - **Remains:** If the successor has a directory of that very path, the files become conflict copies there.
-- **Test:** `directories/racing_move_into_replaced_directory_is_flattened.py`.
+- **Tests:** `TestTreeMovedIntoReplacedDirectoryStaysWhole` in `test/scenarios/directory_repairs_test.go`, `directories/racing_move_into_replaced_directory_is_flattened.py`.

@@ -68,6 +68,7 @@ func (h *directoryHandle) Path() (path string) {
 		if path, err = view.GetPath(h.opened.Id); err != nil {
 			path = getDirectoryPath(view, h.opened)
 		}
+		path = substituteHiddenNames(view, h.client, h.opened.Id, path)
 		return nil
 	})
 	return path

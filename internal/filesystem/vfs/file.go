@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -98,7 +99,16 @@ func (v *Volume) newFileHandle(client Client, target location, stream string, fi
 func (h *fileHandle) Node() NodeID     { return h.node.id }
 func (h *fileHandle) WasCreated() bool { return h.wasCreated }
 
-func (h *fileHandle) Path() string { return h.volume.getNodePath(h.node) }
+func (h *fileHandle) Path() (path string) {
+	_ = h.volume.readNode(h.node, func(view *replica.View) error {
+		path = h.getPath(view)
+		if index := strings.LastIndexByte(path, '/'); index >= 0 {
+			path = substituteHiddenNames(view, h.client, h.node.key.DirectoryID, path[:index]) + path[index:]
+		}
+		return nil
+	})
+	return path
+}
 
 func (v *Volume) getNodePath(file *node) (path string) {
 	_ = v.readNode(file, func(view *replica.View) error {

@@ -34,7 +34,7 @@ func (v *Volume) Stat(client Client, path string) (info Info, err error) {
 			return ErrNotFound
 		}
 		err = cmp.Or(v.addDerivedInfo(view, target.key.DirectoryID, &info), v.describeFallback(view, target.key.DirectoryID, &info))
-		if err == nil && target.key != requestedKey {
+		if err == nil && (target.key != requestedKey || info.IsDirectory && path != "") {
 			err = v.exchangeListedName(view, client, target.key.DirectoryID, &info)
 		}
 		return err

@@ -68,6 +68,8 @@ func (v *Volume) resolvePath(view *replica.View, client Client, path string, isF
 		own, err := findOwnTemporaryDirectory(view, client, parent, result.key)
 		if own != nil && own.Id != result.shown.Directory.GetId() {
 			result.child, err = v.lookUpChild(view, parentID, own.Name)
+		} else if err == nil {
+			result.child, err = v.resolveSubstituteName(view, client, parent, result.child)
 		}
 		if err != nil {
 			return result, err

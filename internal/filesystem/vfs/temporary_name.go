@@ -28,6 +28,9 @@ func (v *Volume) resolveExchangedName(view *replica.View, client Client, target 
 
 // exchangeListedName gives info, an entry of directoryID, the ListedName under which client opens it.
 func (v *Volume) exchangeListedName(view *replica.View, client Client, directoryID uint64, info *Info) error {
+	if info.IsDirectory {
+		return v.setListedDirectoryName(view, client, directoryID, info)
+	}
 	if original, _ := trimConflictSuffix(info.Name); !namespace.IsSharedTemporary(original) {
 		return nil
 	}

@@ -1,0 +1,108 @@
+package scenarios
+
+import (
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/filesystem/vfs"
+)
+
+// These tests check that the repair of a directory race changes nothing else.
+
+func TestTreeMovedIntoReplacedDirectoryStaysWhole(t *testing.T) {
+	runDirectoryRaces(t, func(r *directoryRace) {
+		saver, mover := r.gateways[0].getClient("saver"), r.gateways[1].getClient("user")
+		moved := packageMembers{"plan.dwg": "level 1", "data/plan.dwg": "level 2"}
+		r.writeTree(saver, packagePath, originalMembers)
+		r.writeTree(mover, "survey", moved)
+		r.runScript("B write note.txt note; sync; B write survey/plan.dwg:Zone.Identifier zone; B write note.txt:Zone.Identifier zone; sync")
+		r.readTree(saver, "")
+		partitionedSite := r.chooseOption("A", "B")
+		r.runScript(partitionedSite + " partition; B rename survey " + packagePath + "/" + r.chooseOption("survey", "data/survey"))
+		r.runScript("B rename note.txt " + packagePath + "/note.txt")
+		r.savePackage(saver, r.chooseOption("swap", "keep-backup"), originalMembers)
+		r.runScript("wait " + r.chooseOption("1s", "1m") + "; " + partitionedSite + " heal")
+
+		tree := r.readSettledTree()
+		require.NotEmpty(r.t, listPathsWithContent(tree, "note"), "tree: %v", tree)
+		for name, content := range moved {
+			paths := listPathsWithContent(tree, content)
+			require.True(r.t, len(paths) == 1 && strings.HasSuffix(paths[0], "/survey/"+name), "%s is not at one path in survey: %v", name, tree)
+		}
+	})
+}
+
+func TestRenameRestoresNoDeleteThatItsSiteHadSeen(t *testing.T) {
+	runDirectoryRaces(t, func(r *directoryRace) {
+		deleter, source := r.gateways[0].getClient("user"), packagePath
+		r.writeTree(deleter, packagePath, originalMembers)
+		r.runScript("A mkdir next; sync")
+		isRace := r.chooseOption("race", "archive") == "race"
+		if !isRace {
+			source = "issue"
+			r.runScript("A rename " + packagePath + " issue; A rename next " + packagePath + "; sync")
+		}
+		deletedName, expected := r.chooseOption("index.xml", "data/layer.bin"), packageMembers{}
+		for name, content := range originalMembers {
+			if name != deletedName {
+				expected["kept/"+name] = content
+			}
+		}
+		r.runScript("A delete " + source + "/" + deletedName + "; sync; wait " + r.chooseOption("1s", "1m"))
+		partitionedSite := r.chooseOption("A", "B")
+		r.runScript(partitionedSite + " partition; B rename " + source + " kept")
+		if isRace {
+			r.removeTree(deleter, source)
+		}
+		r.runScript("wait 1s; " + partitionedSite + " heal")
+		require.Equal(r.t, expected, r.readSettledTree())
+	})
+}
+
+func TestDeviceReachesEachRacingTemporaryDirectoryOnce(t *testing.T) {
+	runDirectoryRaces(t, func(r *directoryRace) {
+		r.runScript("A mkdir TemporaryItems; sync; A partition; B partition; C partition")
+		temporary, sites := r.chooseOption(".tmp", "save.temp", "TemporaryItems/saving"), []string{"A", "B", "C"}
+		for _, index := range r.random.Perm(len(sites)) {
+			site := sites[index]
+			r.runScript(site + " mkdir " + temporary + "; " + site + " write " + temporary + "/plan " + site + "; " + site + " heal; wait 1s")
+		}
+		r.runScript("sync")
+		parent, _ := path.Split(temporary)
+		for index, site := range sites {
+			user, tree := r.gateways[index].getClient("user"), packageMembers{}
+			children, err := user.list(strings.TrimSuffix(parent, "/"))
+			require.NoError(r.t, err)
+			for _, child := range children {
+				if child.Name == "TemporaryItems" {
+					continue
+				}
+				name := parent + child.ListedName + "/plan"
+				data, err := user.read(name)
+				require.NoError(r.t, err)
+				tree[name] = string(data)
+				requirePathLeadsToHandle(r.t, user, name)
+				requirePathLeadsToHandle(r.t, user, path.Dir(name))
+			}
+			require.Equal(r.t, sites, slices.Sorted(maps.Values(tree)), "site %s: %v", site, tree)
+			require.Equal(r.t, site, tree[temporary+"/plan"])
+		}
+	})
+}
+
+// requirePathLeadsToHandle opens name. The SMB server checks access by the path of a handle.
+func requirePathLeadsToHandle(t *testing.T, user client, name string) {
+	handle, err := user.open(name, vfs.OpenOptions{}, nil)
+	require.NoError(t, err)
+	expected, err := handle.Info()
+	require.NoError(t, err)
+	actual, err := user.volume.Stat(user.identity, handle.Path())
+	require.NoError(t, err)
+	require.Equal(t, expected.FileID, actual.FileID, "%s has the path %s", name, handle.Path())
+	require.NoError(t, handle.Close(t.Context()))
+}
