@@ -328,13 +328,15 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 		version.Site = r.config.Site
 		version.SaveTime = max(cmp.Or(version.SaveTime, now), latestTime+1)
 	}
+	var recreated *record.Metadata
 	if previous == nil && !version.IsTombstone && !file.IsMetadataOnly {
-		if previous, err = t.continueRecreatedFile(key, version, node.Version); err != nil {
+		if recreated, err = t.continueRecreatedFile(key, version, node.Version); err != nil {
 			return 0, err
 		}
 	}
 	if !version.IsTombstone {
-		t.deriveMetadata(key, version, previous, node.Version, entry)
+		t.deriveMetadata(key, version, cmp.Or(previous, recreated), node.Version, entry)
+		separateInheritedDACL(version.Metadata, recreated)
 		if version.UnchangedFields = namespace.FindUnchangedFields(version, node.Version); node.IsPending {
 			version.UnchangedFields &= node.Version.UnchangedFields // One put or record can store both changes.
 		}

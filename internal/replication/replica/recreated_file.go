@@ -36,10 +36,22 @@ func (t *Transaction) continueRecreatedFile(key namespace.Key, version *record.V
 		original = proto.CloneOf(original)
 		original.SecurityDescriptor = continued.SecurityDescriptor
 	}
-	if !isInherited && !merge.HaveSameEntries(continued, original) { // A grant on the document must not open a private file.
-		return nil, nil
+	if !merge.HaveSameEntries(continued, original) {
+		// An application can still copy the DACL from its backup. Otherwise the new file is another document.
+		if !isInherited || tombstone.MovedTo == nil || t.FormatVersion() < namespace.FormatVersion4 {
+			return nil, nil
+		}
+		continued.BranchId = continued.FileId
 	}
 	continued.CopiedDocumentId, continued.WinnerDocumentId = original.CopiedDocumentId, original.WinnerDocumentId
 	version.Metadata, version.DocumentNames = continued, t.listDocumentNames(key, tombstone.Replaced)
 	return original, nil
+}
+
+// separateInheritedDACL keeps the DACL that the new file of metadata has inherited from reaching the versions of original,
+// the result of continueRecreatedFile. Nobody has granted or revoked the difference on those. Derive has made metadata.
+func separateInheritedDACL(metadata, original *record.Metadata) {
+	if original != nil && !merge.HaveSameEntries(metadata, original) {
+		metadata.AccessChanges[len(metadata.AccessChanges)-1].SeparateBranchIds = []uint64{original.BranchId}
+	}
 }
