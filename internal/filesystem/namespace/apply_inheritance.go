@@ -1,8 +1,6 @@
 package namespace
 
 import (
-	"slices"
-
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/storage/record"
 )
@@ -12,11 +10,15 @@ import (
 // restrictNewFile returns metadata, that of version at key after old, without such revocations.
 func (a applier) restrictNewFile(key Key, version, old *record.Version, metadata *record.Metadata) *record.Metadata {
 	inheritedStamp := version.Metadata.GetInheritedStamp()
-	hasMoved := slices.ContainsFunc(version.PreviousNames, func(name *record.FileName) bool { return name.GetDirectoryId() != key.DirectoryID })
-	if inheritedStamp == 0 || hasMoved || a.GetFormatVersion() < FormatVersion5 || merge.IsSameDocument(old.GetMetadata(), metadata) {
+	if inheritedStamp == 0 || a.GetFormatVersion() < FormatVersion5 || merge.IsSameDocument(old.GetMetadata(), metadata) {
 		return metadata
 	}
-	return merge.InheritRacingRevocations(metadata, a.GetDirectory(key.DirectoryID).GetMetadata(), inheritedStamp, version.Site, false)
+	// The file has inherited where it was created. A temporary directory may never be stored.
+	parent := a.GetDirectory(ListNames(key, version.PreviousNames)[0].DirectoryID)
+	if parent == nil {
+		parent = a.GetDirectory(key.DirectoryID)
+	}
+	return merge.InheritRacingRevocations(metadata, parent.GetMetadata(), inheritedStamp, version.Site, false)
 }
 
 // restrictNewDirectory returns the metadata that the make operation gives its directory.
