@@ -153,9 +153,9 @@ func (r *Reader) RestrictDirectoryAccess(directory *Directory) ([]byte, error) {
 // restrictToReaders applies the revocations that missed a file or directory because it left directoryID at
 // removalTime. If an ancestor had one, descriptor keeps only the trustees who can read that ancestor.
 func (r *Reader) restrictToReaders(descriptor []byte, directoryID uint64, removalTime int64) ([]byte, error) {
-	var limits [][]byte
+	var limits []revokingDirectory
 	if err := r.config.Replica.Read(func(view *replica.View) (err error) {
-		limits, err = listRevokingDescriptors(view, directoryID, removalTime)
+		limits, err = listRevokingDirectories(view, directoryID, removalTime)
 		return err
 	}); err != nil {
 		return nil, err
@@ -170,9 +170,15 @@ func (r *Reader) restrictToReaders(descriptor []byte, directoryID uint64, remova
 	return descriptor, nil
 }
 
-// listRevokingDescriptors returns the descriptors on the path of directoryID that have lost a right since
+// revokingDirectory holds the descriptor of a directory, and the rights that each trustee has lost there.
+type revokingDirectory struct {
+	descriptor []byte
+	lostMasks  map[security.SID]uint32
+}
+
+// listRevokingDirectories returns the directories on the path of directoryID that have lost a right since
 // removalTime, by a change or because a directory with another ACL has taken the place of a removed one.
-func listRevokingDescriptors(view *replica.View, directoryID uint64, removalTime int64) (descriptors [][]byte, err error) {
+func listRevokingDirectories(view *replica.View, directoryID uint64, removalTime int64) (directories []revokingDirectory, err error) {
 	ancestors, err := view.ListPathDirectories(directoryID)
 	if err != nil {
 		return nil, err
@@ -181,10 +187,10 @@ func listRevokingDescriptors(view *replica.View, directoryID uint64, removalTime
 	for _, ancestor := range ancestors {
 		stored := ancestor.Metadata.GetSecurityDescriptor()
 		if !ancestor.IsRemoved && len(stored) > 0 {
-			descriptors = nil // Access needs no rights on the directories above.
+			directories = nil // Access needs no rights on the directories above.
 		}
 		if hasRevocationAfter(ancestor.Metadata, removalTime) {
-			descriptors = append(descriptors, stored)
+			directories = append(directories, revokingDirectory{stored, merge.ListLostWriteRights(ancestor.Metadata, removalTime)})
 		}
 		if !ancestor.IsRemoved {
 			liveID = ancestor.Id
@@ -196,10 +202,11 @@ func listRevokingDescriptors(view *replica.View, directoryID uint64, removalTime
 		}
 		liveID = node.Directory.GetId()
 		if live := node.Directory.GetMetadata(); len(live.GetSecurityDescriptor()) > 0 && !merge.HaveSameDACL(live, ancestor.Metadata) {
-			descriptors = append(descriptors, live.SecurityDescriptor)
+			replacement := merge.Derive(live, &record.Metadata{SecurityDescriptor: ancestor.Metadata.GetSecurityDescriptor()}, 1)
+			directories = append(directories, revokingDirectory{live.SecurityDescriptor, merge.ListLostWriteRights(replacement, 0)})
 		}
 	}
-	return descriptors, nil
+	return directories, nil
 }
 
 func hasRevocationAfter(metadata *record.Metadata, stamp int64) bool {
@@ -207,18 +214,28 @@ func hasRevocationAfter(metadata *record.Metadata, stamp int64) bool {
 	return metadata.GetSecurityStamp() > stamp && (hasUnlistedChanges || merge.LacksRevocation(&record.Metadata{UnlistedAccessStamp: stamp}, metadata))
 }
 
-// newReaderLimit returns descriptor with a DACL that grants everything to those who can list directory.
-func newReaderLimit(descriptor, directory []byte) ([]byte, error) {
+// newReaderLimit returns descriptor with a DACL that grants everything to those who can list directory, except the
+// rights that they have lost there.
+func newReaderLimit(descriptor []byte, directory revokingDirectory) ([]byte, error) {
 	limit, limitErr := security.ParseDescriptor(descriptor)
-	parent, parentErr := security.ParseDescriptor(directory)
+	parent, parentErr := security.ParseDescriptor(directory.descriptor)
 	if err := errors.Join(limitErr, parentErr); err != nil || parent.DACL == nil {
 		return descriptor, err
 	}
 	const inheritFlags = security.ACEObjectInherit | security.ACEContainerInherit | security.ACEInherited
 	limit.DACL = &security.ACL{Entries: []security.ACE{{Flags: inheritFlags, Mask: math.MaxUint32, SID: security.CreatorOwner}}}
 	for _, entry := range parent.DACL.Entries {
+		var mask uint32
 		if entry.Flags&security.ACEInheritOnly == 0 && entry.Mask&security.FileReadData != 0 {
-			limit.DACL.Entries = append(limit.DACL.Entries, security.ACE{Type: entry.Type, Flags: inheritFlags, Mask: security.FileAllAccess, SID: entry.SID})
+			mask = security.FileAllAccess
+		}
+		if entry.Type == security.ACEAllow {
+			mask &^= directory.lostMasks[entry.SID]
+		} else if entry.Flags&security.ACEObjectInherit != 0 {
+			mask |= security.MapGenericRights(entry.Mask) & directory.lostMasks[entry.SID]
+		}
+		if mask != 0 {
+			limit.DACL.Entries = append(limit.DACL.Entries, security.ACE{Type: entry.Type, Flags: inheritFlags, Mask: mask, SID: entry.SID})
 		}
 	}
 	return limit.Encode(), nil

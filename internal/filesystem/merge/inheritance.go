@@ -126,3 +126,31 @@ func InheritLaterGrants(encoded []byte, directory *record.Metadata, removalTime 
 	extended, _ := encodeDescriptor(*descriptor)
 	return extended, nil
 }
+
+// ListLostWriteRights returns, for each trustee in the DACL of directory, the rights other than reading that it has lost
+// after stamp and that a new file there would not give it. If the list of changes is incomplete, any right may be lost.
+func ListLostWriteRights(directory *record.Metadata, stamp int64) map[security.SID]uint32 {
+	const readMask = security.FileGenericRead | security.FileGenericExecute
+	entries := listEntries(parseDACL(directory.GetSecurityDescriptor()))
+	allowedMasks, deniedMasks := map[uint32]uint32{}, map[uint32]uint32{}
+	for _, entry := range entries {
+		if entry.Flags&security.ACEObjectInherit != 0 && isDenial(entry) {
+			deniedMasks[hashTrustee(entry.SID)] |= entry.Mask
+		} else if entry.Flags&security.ACEObjectInherit != 0 {
+			allowedMasks[hashTrustee(entry.SID)] |= entry.Mask
+		}
+	}
+	if len(allowedMasks) == 0 { // The directory does not decide the rights on its files.
+		return nil
+	}
+	changed, lostMasks := accessChanges(directory.AccessChanges).selectAfter(stamp).sumRights(), map[security.SID]uint32{}
+	for _, entry := range entries {
+		hash := hashTrustee(entry.SID)
+		lostMask := changed.lostByTrustee[hash] | changed.lostByTrustee[allUsersHash]
+		if getUnlistedStamp(directory) > stamp {
+			lostMask = security.FileAllAccess
+		}
+		lostMasks[entry.SID] = lostMask &^ readMask &^ ((allowedMasks[hash] | allowedMasks[allUsersHash]) &^ deniedMasks[hash])
+	}
+	return lostMasks
+}
