@@ -3,6 +3,6 @@
 - **Found by:** A model that tested access rights.
 - **Symptom:** A user who was added to a directory read imported content that had been removed while it was closed to them.
 - **Cause:** Such a version stores no descriptor, and inherited that of today's directories.
-- **Fix:** It lacks the rights that those have gained since it was replaced, by their lists of changes. If a list has been cut short, only administrators read it.
+- **Fix:** It lacks the rights that those have gained since it was replaced, by their lists of changes. For a list that has been cut short, see rights2-3.
 - **Remains:** A removed denial is not reconstructed. An imported file, or a directory without an ACL of its own, that is moved into a more open directory still inherits there.
 - **Test:** `test/regression/access/grant_opens_deleted_import.py`.

@@ -136,6 +136,7 @@ func Derive(next, previous *record.Metadata, now int64) *record.Metadata {
 		derived.SecurityStamp = max(now, previous.SecurityStamp+1)
 		derived.UnlistedAccessStamp = getUnlistedStamp(previous)
 		derived.AccessChanges = append(slices.Clip(previous.AccessChanges), newAccessChange(previous, derived))
+		derived.AccessChanges[len(derived.AccessChanges)-1].GainStamps = listGainStamps(derived)
 		trimAccessChanges(derived, maxPendingAccessChangeCount)
 	}
 	if derived.Ancestors = previous.Ancestors; !HaveSameStamps(derived, previous) {

@@ -41,7 +41,11 @@ func removeLaterGrants(directory *record.Metadata, endTime int64) []byte {
 		}
 	}
 	if directory.UnlistedAccessStamp > endTime { // Some of the changes are unknown.
-		entries = slices.DeleteFunc(entries, func(entry security.ACE) bool { return entry.SID != security.Administrators })
+		gainStamps := accessChanges(directory.AccessChanges).findGainStamps()
+		entries = slices.DeleteFunc(entries, func(entry security.ACE) bool {
+			stamp, isKnown := gainStamps[hashEntry(entry)]
+			return entry.SID != security.Administrators && !isDenial(entry) && (!isKnown || stamp > endTime)
+		})
 	}
 	for index, entry := range entries {
 		if !isDenial(entry) {
@@ -52,4 +56,46 @@ func removeLaterGrants(directory *record.Metadata, endTime int64) []byte {
 	descriptor.DACL = &security.ACL{Entries: append(entries, security.ACE{Flags: inheritFlags, SID: security.Administrators})}
 	encoded, _ := encodeDescriptor(*descriptor)
 	return encoded
+}
+
+// findGainStamps returns, by entry hash, the AccessChange.gain_stamps of the oldest of c that has any.
+func (c accessChanges) findGainStamps() map[uint32]int64 {
+	stamps := map[uint32]int64{}
+	if index := slices.IndexFunc(c, hasGainStamps); index >= 0 {
+		for _, gain := range c[index].GainStamps {
+			stamps[gain.GetEntryHash()] = gain.GetStamp()
+		}
+	}
+	return stamps
+}
+
+func hasGainStamps(change *record.AccessChange) bool { return len(change.GetGainStamps()) > 0 }
+
+// listGainStamps returns AccessChange.gain_stamps for the latest change of metadata, whose list is not trimmed yet. Only
+// every gainStampInterval-th change has them, which keeps some in a trimmed list and bounds their size.
+func listGainStamps(metadata *record.Metadata) (gains []*record.GainStamp) {
+	const gainStampInterval, maxGainStampCount = maxStoredAccessChangeCount / 4, 256
+	changes := accessChanges(metadata.AccessChanges)
+	if len(changes) < gainStampInterval || slices.ContainsFunc(changes[len(changes)-gainStampInterval:], hasGainStamps) {
+		return nil
+	}
+	stamps := changes.findGainStamps()
+	for _, change := range changes {
+		for _, rights := range change.GetRights() {
+			if rights.GetGainedMask() != 0 {
+				stamps[rights.GetEntryHash()] = max(stamps[rights.GetEntryHash()], change.GetStamp())
+			}
+		}
+	}
+	for _, entry := range listEntries(parseDACL(metadata.SecurityDescriptor)) {
+		if entry.Flags&inheritFlags == 0 || isDenial(entry) || len(gains) == maxGainStampCount {
+			continue
+		}
+		stamp, isKnown := stamps[hashEntry(entry)]
+		if !isKnown {
+			stamp = metadata.UnlistedAccessStamp
+		}
+		gains = append(gains, &record.GainStamp{EntryHash: hashEntry(entry), Stamp: stamp})
+	}
+	return gains
 }

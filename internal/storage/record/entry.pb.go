@@ -447,10 +447,13 @@ type AccessChange struct {
 	ParentIds []uint64 `protobuf:"fixed64,80,rep,packed,name=parent_ids,json=parentIds,proto3" json:"parent_ids,omitempty"`
 	// From format version 4: the feed position of the gateway that accepted the change.
 	SeenSequence uint64 `protobuf:"varint,90,opt,name=seen_sequence,json=seenSequence,proto3" json:"seen_sequence,omitempty"`
-	// From format version 4: the branch IDs of the other files of the document that this gateway showed at its previous names.
+	// From format version 4: the branch IDs of the other files of the document that this gateway showed at its previous names,
+	// or that of the backup whose name a new file has taken with an inherited DACL.
 	SeparateBranchIds []uint64 `protobuf:"fixed64,91,rep,packed,name=separate_branch_ids,json=separateBranchIds,proto3" json:"separate_branch_ids,omitempty"`
 	// From format version 5, in a directory: the site whose client made the change.
-	Site          string `protobuf:"bytes,150,opt,name=site,proto3" json:"site,omitempty"`
+	Site string `protobuf:"bytes,150,opt,name=site,proto3" json:"site,omitempty"`
+	// In some changes of a long list: one for each inheritable grant of the new DACL. They outlast the changes that a list drops.
+	GainStamps    []*GainStamp `protobuf:"bytes,160,rep,name=gain_stamps,json=gainStamps,proto3" json:"gain_stamps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +551,67 @@ func (x *AccessChange) GetSite() string {
 	return ""
 }
 
+func (x *AccessChange) GetGainStamps() []*GainStamp {
+	if x != nil {
+		return x.GainStamps
+	}
+	return nil
+}
+
+// GainStamp says that a DACL entry has gained no right after a stamp.
+type GainStamp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in RightsChange.
+	EntryHash     uint32 `protobuf:"fixed32,1,opt,name=entry_hash,json=entryHash,proto3" json:"entry_hash,omitempty"`
+	Stamp         int64  `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GainStamp) Reset() {
+	*x = GainStamp{}
+	mi := &file_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GainStamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GainStamp) ProtoMessage() {}
+
+func (x *GainStamp) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GainStamp.ProtoReflect.Descriptor instead.
+func (*GainStamp) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GainStamp) GetEntryHash() uint32 {
+	if x != nil {
+		return x.EntryHash
+	}
+	return 0
+}
+
+func (x *GainStamp) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 // Lineage describes the files that descend from one document, from format version 4.
 type Lineage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -563,7 +627,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +639,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +652,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{5}
+	return file_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lineage) GetMembers() []*FileName {
@@ -627,7 +691,7 @@ type RightsChange struct {
 
 func (x *RightsChange) Reset() {
 	*x = RightsChange{}
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +703,7 @@ func (x *RightsChange) String() string {
 func (*RightsChange) ProtoMessage() {}
 
 func (x *RightsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +716,7 @@ func (x *RightsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RightsChange.ProtoReflect.Descriptor instead.
 func (*RightsChange) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{6}
+	return file_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RightsChange) GetEntryHash() uint32 {
@@ -696,7 +760,7 @@ type Author struct {
 
 func (x *Author) Reset() {
 	*x = Author{}
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +772,7 @@ func (x *Author) String() string {
 func (*Author) ProtoMessage() {}
 
 func (x *Author) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +785,7 @@ func (x *Author) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Author.ProtoReflect.Descriptor instead.
 func (*Author) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{7}
+	return file_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Author) GetUser() string {
@@ -756,7 +820,7 @@ type FileName struct {
 
 func (x *FileName) Reset() {
 	*x = FileName{}
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +832,7 @@ func (x *FileName) String() string {
 func (*FileName) ProtoMessage() {}
 
 func (x *FileName) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +845,7 @@ func (x *FileName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileName.ProtoReflect.Descriptor instead.
 func (*FileName) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{8}
+	return file_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FileName) GetDirectoryId() uint64 {
@@ -815,7 +879,7 @@ type PutReference struct {
 
 func (x *PutReference) Reset() {
 	*x = PutReference{}
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +891,7 @@ func (x *PutReference) String() string {
 func (*PutReference) ProtoMessage() {}
 
 func (x *PutReference) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +904,7 @@ func (x *PutReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutReference.ProtoReflect.Descriptor instead.
 func (*PutReference) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{9}
+	return file_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PutReference) GetName() string {
@@ -958,7 +1022,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1034,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1047,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{10}
+	return file_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Version) GetSaveId() uint64 {
@@ -1238,7 +1302,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1314,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1327,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{11}
+	return file_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Entry) GetDirectoryId() uint64 {
@@ -1344,7 +1408,7 @@ type EntryHeader struct {
 
 func (x *EntryHeader) Reset() {
 	*x = EntryHeader{}
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1420,7 @@ func (x *EntryHeader) String() string {
 func (*EntryHeader) ProtoMessage() {}
 
 func (x *EntryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1433,7 @@ func (x *EntryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHeader.ProtoReflect.Descriptor instead.
 func (*EntryHeader) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{12}
+	return file_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EntryHeader) GetDirectoryId() uint64 {
@@ -1462,7 +1526,7 @@ type PutCondition struct {
 
 func (x *PutCondition) Reset() {
 	*x = PutCondition{}
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1538,7 @@ func (x *PutCondition) String() string {
 func (*PutCondition) ProtoMessage() {}
 
 func (x *PutCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1551,7 @@ func (x *PutCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutCondition.ProtoReflect.Descriptor instead.
 func (*PutCondition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{13}
+	return file_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PutCondition) GetName() string {
@@ -1518,7 +1582,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1594,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1607,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{14}
+	return file_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Manifest) GetHash() []byte {
@@ -1591,7 +1655,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1667,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1680,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{15}
+	return file_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Chunk) GetHash() []byte {
@@ -1708,7 +1772,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x12copied_document_id\x18P \x01(\x06R\x10copiedDocumentId\x12,\n" +
 	"\x12winner_document_id\x18^ \x01(\x06R\x10winnerDocumentId\x12\x1b\n" +
 	"\tbranch_id\x18_ \x01(\x06R\bbranchId\x12(\n" +
-	"\x0finherited_stamp\x18\x96\x01 \x01(\x03R\x0einheritedStampJ\x04\b4\x105\"\xc9\x02\n" +
+	"\x0finherited_stamp\x18\x96\x01 \x01(\x03R\x0einheritedStampJ\x04\b4\x105\"\x85\x03\n" +
 	"\fAccessChange\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12'\n" +
 	"\x0fdescriptor_hash\x18\x02 \x01(\aR\x0edescriptorHash\x12#\n" +
@@ -1719,7 +1783,13 @@ const file_entry_proto_rawDesc = "" +
 	"parent_ids\x18P \x03(\x06R\tparentIds\x12#\n" +
 	"\rseen_sequence\x18Z \x01(\x04R\fseenSequence\x12.\n" +
 	"\x13separate_branch_ids\x18[ \x03(\x06R\x11separateBranchIds\x12\x13\n" +
-	"\x04site\x18\x96\x01 \x01(\tR\x04site\"\xa3\x02\n" +
+	"\x04site\x18\x96\x01 \x01(\tR\x04site\x12:\n" +
+	"\vgain_stamps\x18\xa0\x01 \x03(\v2\x18.sitefs.record.GainStampR\n" +
+	"gainStamps\"@\n" +
+	"\tGainStamp\x12\x1d\n" +
+	"\n" +
+	"entry_hash\x18\x01 \x01(\aR\tentryHash\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\"\xa3\x02\n" +
 	"\aLineage\x121\n" +
 	"\amembers\x18\x01 \x03(\v2\x17.sitefs.record.FileNameR\amembers\x129\n" +
 	"\vrevocations\x18\x02 \x01(\v2\x17.sitefs.record.MetadataR\vrevocations\x12b\n" +
@@ -1845,58 +1915,60 @@ func file_entry_proto_rawDescGZIP() []byte {
 	return file_entry_proto_rawDescData
 }
 
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_entry_proto_goTypes = []any{
 	(*Content)(nil),      // 0: sitefs.record.Content
 	(*Location)(nil),     // 1: sitefs.record.Location
 	(*Stream)(nil),       // 2: sitefs.record.Stream
 	(*Metadata)(nil),     // 3: sitefs.record.Metadata
 	(*AccessChange)(nil), // 4: sitefs.record.AccessChange
-	(*Lineage)(nil),      // 5: sitefs.record.Lineage
-	(*RightsChange)(nil), // 6: sitefs.record.RightsChange
-	(*Author)(nil),       // 7: sitefs.record.Author
-	(*FileName)(nil),     // 8: sitefs.record.FileName
-	(*PutReference)(nil), // 9: sitefs.record.PutReference
-	(*Version)(nil),      // 10: sitefs.record.Version
-	(*Entry)(nil),        // 11: sitefs.record.Entry
-	(*EntryHeader)(nil),  // 12: sitefs.record.EntryHeader
-	(*PutCondition)(nil), // 13: sitefs.record.PutCondition
-	(*Manifest)(nil),     // 14: sitefs.record.Manifest
-	(*Chunk)(nil),        // 15: sitefs.record.Chunk
-	nil,                  // 16: sitefs.record.Lineage.RevocationSequencesEntry
+	(*GainStamp)(nil),    // 5: sitefs.record.GainStamp
+	(*Lineage)(nil),      // 6: sitefs.record.Lineage
+	(*RightsChange)(nil), // 7: sitefs.record.RightsChange
+	(*Author)(nil),       // 8: sitefs.record.Author
+	(*FileName)(nil),     // 9: sitefs.record.FileName
+	(*PutReference)(nil), // 10: sitefs.record.PutReference
+	(*Version)(nil),      // 11: sitefs.record.Version
+	(*Entry)(nil),        // 12: sitefs.record.Entry
+	(*EntryHeader)(nil),  // 13: sitefs.record.EntryHeader
+	(*PutCondition)(nil), // 14: sitefs.record.PutCondition
+	(*Manifest)(nil),     // 15: sitefs.record.Manifest
+	(*Chunk)(nil),        // 16: sitefs.record.Chunk
+	nil,                  // 17: sitefs.record.Lineage.RevocationSequencesEntry
 }
 var file_entry_proto_depIdxs = []int32{
 	1,  // 0: sitefs.record.Content.location:type_name -> sitefs.record.Location
 	3,  // 1: sitefs.record.Metadata.ancestors:type_name -> sitefs.record.Metadata
 	4,  // 2: sitefs.record.Metadata.access_changes:type_name -> sitefs.record.AccessChange
-	6,  // 3: sitefs.record.AccessChange.rights:type_name -> sitefs.record.RightsChange
-	8,  // 4: sitefs.record.Lineage.members:type_name -> sitefs.record.FileName
-	3,  // 5: sitefs.record.Lineage.revocations:type_name -> sitefs.record.Metadata
-	16, // 6: sitefs.record.Lineage.revocation_sequences:type_name -> sitefs.record.Lineage.RevocationSequencesEntry
-	3,  // 7: sitefs.record.Version.metadata:type_name -> sitefs.record.Metadata
-	0,  // 8: sitefs.record.Version.content:type_name -> sitefs.record.Content
-	2,  // 9: sitefs.record.Version.streams:type_name -> sitefs.record.Stream
-	10, // 10: sitefs.record.Version.replaced:type_name -> sitefs.record.Version
-	7,  // 11: sitefs.record.Version.author:type_name -> sitefs.record.Author
-	8,  // 12: sitefs.record.Version.moved_to:type_name -> sitefs.record.FileName
-	8,  // 13: sitefs.record.Version.moved_from:type_name -> sitefs.record.FileName
-	8,  // 14: sitefs.record.Version.previous_names:type_name -> sitefs.record.FileName
-	9,  // 15: sitefs.record.Version.predecessors:type_name -> sitefs.record.PutReference
-	8,  // 16: sitefs.record.Version.document_names:type_name -> sitefs.record.FileName
-	10, // 17: sitefs.record.Entry.version:type_name -> sitefs.record.Version
-	10, // 18: sitefs.record.EntryHeader.head:type_name -> sitefs.record.Version
-	10, // 19: sitefs.record.EntryHeader.history:type_name -> sitefs.record.Version
-	14, // 20: sitefs.record.EntryHeader.manifests:type_name -> sitefs.record.Manifest
-	10, // 21: sitefs.record.EntryHeader.parent:type_name -> sitefs.record.Version
-	10, // 22: sitefs.record.EntryHeader.tombstones:type_name -> sitefs.record.Version
-	13, // 23: sitefs.record.EntryHeader.put_conditions:type_name -> sitefs.record.PutCondition
-	15, // 24: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
-	1,  // 25: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 3: sitefs.record.AccessChange.rights:type_name -> sitefs.record.RightsChange
+	5,  // 4: sitefs.record.AccessChange.gain_stamps:type_name -> sitefs.record.GainStamp
+	9,  // 5: sitefs.record.Lineage.members:type_name -> sitefs.record.FileName
+	3,  // 6: sitefs.record.Lineage.revocations:type_name -> sitefs.record.Metadata
+	17, // 7: sitefs.record.Lineage.revocation_sequences:type_name -> sitefs.record.Lineage.RevocationSequencesEntry
+	3,  // 8: sitefs.record.Version.metadata:type_name -> sitefs.record.Metadata
+	0,  // 9: sitefs.record.Version.content:type_name -> sitefs.record.Content
+	2,  // 10: sitefs.record.Version.streams:type_name -> sitefs.record.Stream
+	11, // 11: sitefs.record.Version.replaced:type_name -> sitefs.record.Version
+	8,  // 12: sitefs.record.Version.author:type_name -> sitefs.record.Author
+	9,  // 13: sitefs.record.Version.moved_to:type_name -> sitefs.record.FileName
+	9,  // 14: sitefs.record.Version.moved_from:type_name -> sitefs.record.FileName
+	9,  // 15: sitefs.record.Version.previous_names:type_name -> sitefs.record.FileName
+	10, // 16: sitefs.record.Version.predecessors:type_name -> sitefs.record.PutReference
+	9,  // 17: sitefs.record.Version.document_names:type_name -> sitefs.record.FileName
+	11, // 18: sitefs.record.Entry.version:type_name -> sitefs.record.Version
+	11, // 19: sitefs.record.EntryHeader.head:type_name -> sitefs.record.Version
+	11, // 20: sitefs.record.EntryHeader.history:type_name -> sitefs.record.Version
+	15, // 21: sitefs.record.EntryHeader.manifests:type_name -> sitefs.record.Manifest
+	11, // 22: sitefs.record.EntryHeader.parent:type_name -> sitefs.record.Version
+	11, // 23: sitefs.record.EntryHeader.tombstones:type_name -> sitefs.record.Version
+	14, // 24: sitefs.record.EntryHeader.put_conditions:type_name -> sitefs.record.PutCondition
+	16, // 25: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
+	1,  // 26: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1910,7 +1982,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
