@@ -124,3 +124,29 @@ func TestListedVersionsNeverGoBackwards(t *testing.T) {
 		})
 	}
 }
+
+func TestListingBeforeOutageDetectionKeepsFallback(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				o := &versionObserver{cluster: startCluster(t, seed%2 == 0), random: rand.New(rand.NewPCG(seed, 0)), savedSize: 1200_000}
+				o.run("A write g other")
+				o.saveVersions(1)
+				o.run("wait 30s")
+				cachedSize := o.readSize()
+				require.Equal(t, o.savedSize, cachedSize)
+				o.gateways[1].clock.offset.Add(int64(100 * time.Hour))
+				o.saveVersions(1 + o.random.IntN(3))
+				o.run(fmt.Sprintf("wait 31s; B partition; wait %dms", o.random.IntN(3000)))
+				listedSize := o.getListedSize()
+				o.run("wait 10s")
+				require.Equal(t, listedSize, o.readSize(), "the read in the outage must return the listed version")
+				o.run("B heal; wait 30s")
+				require.Equal(t, o.savedSize, o.getListedSize())
+				o.run("B partition; wait 5s")
+				require.Equal(t, o.savedSize, o.readSize(), "the listing must have fetched the version that it described")
+			})
+		})
+	}
+}

@@ -9,8 +9,8 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// A version whose size and write time a client has been given counts as served, so that no open gets an earlier one. If it
-// is not cached, it is fetched at once, and until then an outage fails its reads.
+// A version whose size and write time a client has been given counts as served, so that no open gets an earlier one. An
+// outage fails its reads until it is cached, so a listing first waits for the fetch if an earlier version is cached.
 
 // listedHead is a head that an Info describes although the version served is an earlier one.
 type listedHead struct {
@@ -22,7 +22,15 @@ type listedHead struct {
 
 // RecordListing implements DirectoryHandle.
 func (h *directoryHandle) RecordListing(ctx context.Context, page []Info, isListed func(foldedName string) bool, prepareToBlock func()) error {
-	return h.volume.recordListing(ctx, h.opened.Id, page, isListed, prepareToBlock)
+	v := h.volume
+	heads, err := v.findListedHeads(h.opened.Id, page, isListed)
+	if err == nil && v.waitForListedHeads(ctx, heads, prepareToBlock) && !v.config.IsStoreReachable() {
+		heads, err = v.findListedHeads(h.opened.Id, page, isListed)
+	}
+	if err != nil {
+		return err
+	}
+	return v.recordListedHeads(ctx, heads, prepareToBlock)
 }
 
 // RecordQuery implements FileHandle.
@@ -33,16 +41,68 @@ func (h *fileHandle) RecordQuery(ctx context.Context, info *Info, prepareToBlock
 	if hasData {
 		return nil // OpenData has recorded its version.
 	}
-	page := []Info{*info}
-	err := h.volume.recordListing(ctx, h.node.directoryID.Load(), page, func(string) bool { return true }, prepareToBlock)
-	*info = page[0]
-	return err
+	heads, err := h.findQueriedHead(info)
+	if err == nil && h.volume.waitForListedHeads(ctx, heads, prepareToBlock) {
+		if *info, err = h.Info(); err == nil {
+			heads, err = h.findQueriedHead(info)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return h.volume.recordListedHeads(ctx, heads, prepareToBlock)
 }
 
-func (v *Volume) recordListing(ctx context.Context, directoryID uint64, page []Info, isListed func(string) bool, prepareToBlock func()) error {
-	heads, err := v.findListedHeads(directoryID, page, isListed)
-	if err != nil || len(heads) == 0 {
-		return err
+// findQueriedHead is findListedHeads for a result of Info.
+func (h *fileHandle) findQueriedHead(info *Info) ([]listedHead, error) {
+	page := []Info{*info}
+	heads, err := h.volume.findListedHeads(h.node.directoryID.Load(), page, func(string) bool { return true })
+	*info = page[0]
+	return heads, err
+}
+
+// waitForListedHeads fetches the heads that have a fallback. It returns when they are cached, when the store is unreachable,
+// or when the rate of the last attempt is too low to finish within maxAwaitedAttempts.
+func (v *Volume) waitForListedHeads(ctx context.Context, heads []listedHead, prepareToBlock func()) (hasWaited bool) {
+	var contents []*record.Content
+	for _, head := range heads {
+		if head.hadFallback {
+			contents = append(contents, head.version.Content)
+			v.prefetcher.Add(head.key, "", head.version.Content.GetSize())
+		}
+	}
+	if len(contents) == 0 {
+		return false
+	}
+	prepareToBlock()
+	countMissingBytes := func() (byteCount int64) {
+		for _, content := range contents {
+			byteCount += v.config.Cache.CountMissingBytes(content)
+		}
+		return byteCount
+	}
+	for remainingCount := int64(maxAwaitedAttempts - 1); remainingCount >= 0; remainingCount-- {
+		missingBytesBefore, deadline := countMissingBytes(), v.now().Add(outageFetchTimeout)
+		for len(contents) > 0 && v.now().Before(deadline) {
+			if err := v.fetchWithin(ctx, contents[0], deadline.Sub(v.now())); err != nil && !isPermanentFetchError(err) {
+				break
+			}
+			contents = contents[1:]
+		}
+		missingBytes := countMissingBytes()
+		if missingBytes == 0 || !v.config.IsStoreReachable() || missingBytes > remainingCount*(missingBytesBefore-missingBytes) {
+			break
+		}
+	}
+	return true
+}
+
+func (v *Volume) recordListedHeads(ctx context.Context, heads []listedHead, prepareToBlock func()) error {
+	if len(heads) == 0 {
+		return nil
+	}
+	if err := ctx.Err(); err != nil {
+		return err // A canceled request delivers no entry, and may have ended the wait before an outage was detected.
 	}
 	prepareToBlock()
 	for _, head := range heads {
@@ -50,9 +110,6 @@ func (v *Volume) recordListing(ctx context.Context, directoryID uint64, page []I
 			v.config.Cache.SyncContent(ctx, head.version.Content) // After a crash, the record must not name lost content.
 		}
 		v.updateRecordsIn(head.key.DirectoryID, head.markServed)
-		if head.hadFallback {
-			v.prefetcher.Add(head.key, "", head.version.Content.GetSize())
-		}
 	}
 	return v.syncRecords(ctx)
 }

@@ -193,7 +193,8 @@ type DirectoryHandle interface {
 	// most for the new versions of cached files that isListed accepts, and calls prepareToBlock before each wait.
 	WaitForArrivals(ctx context.Context, isListed func(foldedName string) bool, prepareToBlock func())
 	// RecordListing precedes the delivery of page, a sorted result of List or Stat, to a client. From then on, no open gets
-	// a version earlier than those of the entries that isListed accepts. It may give an entry a Fallback instead.
+	// a version earlier than those of the entries that isListed accepts. It waits for the fetch of a version
+	// whose predecessor is cached, and may give an entry a Fallback instead.
 	RecordListing(ctx context.Context, page []Info, isListed func(foldedName string) bool, prepareToBlock func()) error
 }
 
