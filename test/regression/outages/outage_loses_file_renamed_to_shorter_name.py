@@ -19,7 +19,7 @@ def run_test(cluster):
     london.drain()
     author.write_file("plan.dwg", second)
     london.drain()
-    require_condition(wait_until(lambda: reader.get_head_size("plan.dwg") == len(second)), "paris learns of version 2")
+    require_condition(wait_until(lambda: reader.list_directory().get("plan.dwg") == len(second)), "paris lists version 2")
     time.sleep(3)
     paris.proxy.select_fault = lambda request: ("reset",)
     check_condition(reader.try_read_file("plan.dwg") in (first, second), "the outage serves a whole version")

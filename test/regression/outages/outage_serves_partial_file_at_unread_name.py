@@ -19,7 +19,7 @@ def run_test(cluster):
     london.drain()
     author.rename("plan.dwg.part", "plan.dwg")
     london.drain()
-    require_condition(wait_until(lambda: reader.get_head_size("plan.dwg") == len(saved)), "paris learns of plan.dwg")
+    require_condition(wait_until(lambda: reader.list_directory().get("plan.dwg") == len(saved)), "paris lists plan.dwg")
     paris.proxy.select_fault = lambda request: ("reset",)
     check_condition(reader.try_read_file("plan.dwg") != saved[:MIB], "the outage does not serve the first step as plan.dwg")
 
