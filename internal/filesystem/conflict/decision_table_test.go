@@ -102,7 +102,7 @@ func getRequiredPatchProtection(e *Evidence, results *comparisonResults, lacksVe
 		return protectionListedNotice
 	case written == OriginNewer || unread == OriginNewer:
 		return protectionAuxiliaryNotice
-	case e.Patch.HasRead && (e.Patch.IsLocked && e.Patch.IsLocalVersion || e.Patch.UsesJournal), e.Patch.IsLocalVersion && results[CompareUpdatedRanges] == OriginNewer:
+	case e.Patch.HasRead && e.Patch.IsLocked && e.Patch.IsLocalVersion, e.Patch.UsesJournal, e.Patch.IsLocalVersion && results[CompareUpdatedRanges] == OriginNewer:
 		return protectionListedNotice
 	case lacksVersion && (unread == OriginOlder || unread == unaskedOrigin && written == OriginOlder && e.IsOtherVersionKnown && !e.Patch.FollowsPatch):
 		return protectionCopy

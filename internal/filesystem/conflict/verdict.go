@@ -246,8 +246,8 @@ func decideUnreadWrites(verdict Verdict, patch PatchEvidence, compare Comparer) 
 	// Locks order the writers of one office, whose database reads its header and then reuses free pages unread.
 	case patch.IsLocked && patch.HasRead && patch.IsLocalVersion:
 		return markReplaced
-	// So does a rollback journal's transaction in any office, which starts from the current header.
-	case patch.UsesJournal && patch.HasRead:
+	// So does a rollback journal's transaction in any office, whose reads may all come from its client's cache.
+	case patch.UsesJournal:
 		return markReplaced
 	// A database that locks another file reads the change counter of its header, and writes the next.
 	case patch.IsLocalVersion && compare(CompareUpdatedRanges) == OriginNewer:
