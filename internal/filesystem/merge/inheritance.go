@@ -154,3 +154,14 @@ func ListLostWriteRights(directory *record.Metadata, stamp int64) map[security.S
 	}
 	return lostMasks
 }
+
+// KeepBranchAccess returns current, a later state of the document of base, for an edit of base. If current has a change of
+// access rights that is not meant for base, the descriptor is that of base, without what has been revoked since.
+func KeepBranchAccess(current, base *record.Metadata) *record.Metadata {
+	if !HasSeparateChange(base, current) {
+		return current
+	}
+	kept := CopyMetadata(current)
+	kept.SecurityDescriptor = RevocationRule{KeepsInheritance: true}.Apply(base, current).SecurityDescriptor
+	return kept
+}

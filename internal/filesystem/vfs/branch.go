@@ -145,7 +145,9 @@ func (b *branch) querySize(name string, client Client) (int64, *session) {
 func (b *branch) describe(shown *record.Version, client Client) Info {
 	name, metadata := b.node.name, b.metadata
 	if !b.isNew && namespace.IsLive(shown) && merge.IsSameDocument(shown.Metadata, b.base.version.Metadata) {
-		name, metadata = shown.Name, shown.Metadata
+		if name, metadata = shown.Name, shown.Metadata; b.flushed != nil {
+			metadata = merge.KeepBranchAccess(metadata, b.base.version.Metadata)
+		}
 	}
 	info, times := describeMetadata(name, metadata), metadata
 	if b.flushed != nil || shown.GetSaveId() != b.base.version.GetSaveId() {

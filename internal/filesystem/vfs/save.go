@@ -138,7 +138,7 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 		opened = cmp.Or(draft.FirstBase, draft.Base)
 		current := namespace.GetLastLive(shown.Version)
 		if merge.IsSameDocument(current.GetMetadata(), draft.Base.GetMetadata()) {
-			version.Name, version.Metadata = current.Name, withContentTimes(current.Metadata, version.Metadata)
+			version.Name, version.Metadata = current.Name, withContentTimes(merge.KeepBranchAccess(current.Metadata, draft.Base.Metadata), version.Metadata)
 		}
 	}
 	merged := version
