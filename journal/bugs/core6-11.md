@@ -5,3 +5,5 @@
 - **Cause:** `findRecordBeforeRename` in `vfs/load.go` takes any earlier record at the old name, also one of another document.
 - **Fix:** A load record has the ID of its document, which must be that of the renamed version. Records of older releases have none, and follow no rename.
 - **Test:** `test/regression/run.py core6-11`.
+- **Open again:** Since the fix of [rights-2](rights-2.md), a file that one user deletes and creates again at once continues its document, so the script's second file counts as a save of the first, and gets a needless notice.
+  The two send the same requests. The fix stays, because its leak is worse.

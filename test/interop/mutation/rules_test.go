@@ -241,6 +241,7 @@ var mutations = map[string]mutation{
 	}},
 	"a save renames its own temporary file": {"another site's temporary file", []edit{
 		{"filesystem/vfs/open.go", "if options.FollowsOwnTemporaryFile {", "if false {"},
+		{"filesystem/vfs/temporary_name.go", "if h.isExchangedRemoteFile || key != h.openedKey", "if true || key != h.openedKey"},
 	}},
 	"two devices behind one address have separate lines of edits": {lostEdit, []edit{
 		{"filesystem/vfs/load.go", "\t\t\tloaded.LineId = 0\n", ""},
