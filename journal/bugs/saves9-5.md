@@ -3,5 +3,7 @@
 - **Found by:** A model tester of the fixes to stale saves and readers.
 - **Symptom:** No copy or notice, after a read of 64 unchanged bytes.
 - **Cause:** Between devices that lock, any read stands for a read of all locked writes.
-- **Open.** No fix was tried.
-- **Test:** `test/regression/run.py saves9-5`.
+- **Fix:** The session remembers the bytes that it has taken as read. If it overwrites one of them and changes over half of the file, their version is reported.
+- **Cost:** A database transaction that changes over half of its file and reuses a colleague's page unread gets that notice.
+- **Remains:** A partial save of such bytes, or a whole one whose parts are published before they reach half, gets no listed notice.
+- **Test:** `test/regression/run.py saves9-5` and `TestRules`.

@@ -45,7 +45,7 @@ func (v streamVisitor) visitSession(s *Session, c *statecodec.Codec) {
 	v.visitVersion(&s.written, c)
 	statecodec.Pointer(c, &s.view, v.visitState)
 	statecodec.Integer(c, &s.overlay)
-	visitRanges(c, &s.overlaid, &s.unread)
+	visitRanges(c, &s.overlaid, &s.unread, &s.accepted)
 	statecodec.Pointer(c, &s.beforeOverlay, v.visitSequentialSave)
 	statecodec.Slice(c, &s.readVector, v.visitWriteID)
 	c.Bool(&s.isCounterPrivate, &s.hasRead, &s.hasReadFirst, &s.hasReadView, &s.hasReadSinceMerge, &s.hasReadBeforeMerge, &s.hasLocked, &s.hasQueriedSize, &s.lacksHeader)

@@ -205,11 +205,13 @@ func (s *Stream) Publish(content ContentID, placement Placement) (effects Effect
 	}
 	effects.release(unnamed.content)
 	for _, r := range kept {
-		if replacer := r.replacedBy.session; !replacer.isClosed() && !r.isPartlyKeptBy(d) { // The rest of that version needs no second copy.
+		if replacer := r.replacedBy.session; !replacer.isClosed() && !r.isPartlyKeptBy(d) && r.cause != causeAcceptedBytes { // The rest of that version needs no second copy.
 			replacer.markRead(r.vector.includes)
 		}
 	}
-	s.releaseReplaced(func(r *replacedVersion) bool { return slices.Contains(kept, r) }, &effects)
+	s.releaseReplaced(func(r *replacedVersion) bool {
+		return slices.Contains(kept, r) || r.cause == causeAcceptedBytes && d.vector.includes(r.replacedBy)
+	}, &effects)
 	s.releaseUnused(&effects)
 	s.compactIfDue(s.head.state)
 	return effects

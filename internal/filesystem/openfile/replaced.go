@@ -33,7 +33,16 @@ const (
 	// causeSplitSave needs the version only if the publication makes another conflict copy. See keepSplitSave.
 	causeSplitSave
 	causeRotation
+	// causeAcceptedBytes is causeLockedBytes after a read of other bytes. A whole save then needs only a reported version.
+	causeAcceptedBytes
+	// causePendingBytes becomes causeLockedBytes if the session goes on to overwrite unread bytes of the version. Until then
+	// nothing needs it.
+	causePendingBytes
 )
+
+func (r *replacedVersion) isUnderLocks() bool {
+	return r.cause == causeLockedBytes || r.cause == causeAcceptedBytes || r.cause == causePendingBytes
+}
 
 // isPartlyKeptBy reports whether the replacing session has changed at most half of r in d.
 func (r *replacedVersion) isPartlyKeptBy(d *draft) bool {
@@ -45,7 +54,7 @@ func (r *replacedVersion) isPartlyKeptBy(d *draft) bool {
 }
 
 func (r *replacedVersion) isAmbiguous(d *draft) bool {
-	return r.cause == causeRotation || r.cause == causeUnreadBytes && r.isPartlyKeptBy(d)
+	return r.cause == causeRotation || r.cause == causeAcceptedBytes || r.cause == causeUnreadBytes && r.isPartlyKeptBy(d)
 }
 
 // findHolder returns the version that would keep the bytes of e if the session did not overwrite them. There is
@@ -65,20 +74,42 @@ func (s *Session) findHolder(e extent) (holder version, isFound bool) {
 
 // keepReplacedVersion precedes the write replacedBy, which overwrites the unread extent e of the view.
 func (s *Session) keepReplacedVersion(e extent, replacedBy writeID, effects *Effects) {
-	stream, author := s.stream, e.id.session
-	if stream.head.vector.includes(e.id) {
-		author = nil // Compaction does not preserve the session of a published write.
-	}
-	for _, c := range stream.copies {
+	for _, c := range s.stream.copies {
 		c.isFinal = c.isFinal || c.vector.includes(e.id)
-	}
-	holder, isFound := s.findHolder(e)
-	if !isFound {
-		return
 	}
 	cause := causeUnreadBytes
 	if s.hasLocked && isOrderedByLocks(e.id) {
 		cause = causeLockedBytes
+	}
+	for _, r := range s.stream.replaced {
+		if cause == causeLockedBytes && r.cause == causePendingBytes && r.replacedBy.session == s && r.vector.includes(e.id) {
+			r.cause, r.replacedBy = cause, replacedBy
+			return
+		}
+	}
+	s.keepHolder(e, replacedBy, cause, effects)
+}
+
+// keepPendingVersion precedes the write id at offset 0, which may start a save in flushed parts. By the part that reaches
+// another locking device's unread bytes, no flushed version would be that device's own.
+func (s *Session) keepPendingVersion(id writeID, effects *Effects) {
+	if !s.hasLocked || len(s.unread) == 0 {
+		return
+	}
+	if e := s.view.writes.split(s.unread[0])[0]; isOrderedByLocks(e.id) && e.id.session != s {
+		s.keepHolder(e, id, causePendingBytes, effects)
+	}
+}
+
+// keepHolder keeps the result of findHolder for e, if there is one, until the write replacedBy is published.
+func (s *Session) keepHolder(e extent, replacedBy writeID, cause replacementCause, effects *Effects) {
+	stream, author := s.stream, e.id.session
+	if stream.head.vector.includes(e.id) {
+		author = nil // Compaction does not preserve the session of a published write.
+	}
+	holder, isFound := s.findHolder(e)
+	if !isFound {
+		return
 	}
 	kept := stream.addReplaced(replacedVersion{replacedBy: replacedBy, author: author, cause: cause}, holder)
 	if kept.state == nil || !kept.vector.includes(e.id) {
@@ -127,7 +158,7 @@ func (s *Stream) setReplacedContent(r *replacedVersion, source version, effects 
 func (s *Stream) selectReplaced(d *draft) (selected []*replacedVersion) {
 	keepsAnother := !d.includes(s.head.state)
 	for _, r := range s.replaced {
-		if d.vector.includes(r.replacedBy) && (r.cause != causeLockedBytes || !r.isPartlyKeptBy(d)) {
+		if r.cause != causePendingBytes && d.vector.includes(r.replacedBy) && (!r.isUnderLocks() || !r.isPartlyKeptBy(d)) {
 			selected, keepsAnother = append(selected, r), keepsAnother || r.cause != causeSplitSave && !r.isAmbiguous(d)
 		}
 	}
@@ -166,7 +197,7 @@ func (s *Stream) releaseUnused(effects *Effects) {
 	s.releaseAbandoned(effects)
 	hasReplacedUnread := map[*Session]bool{}
 	for _, r := range s.replaced {
-		if r.cause != causeSplitSave {
+		if r.cause != causeSplitSave && r.cause != causeAcceptedBytes && r.cause != causePendingBytes {
 			hasReplacedUnread[r.replacedBy.session] = true
 		}
 	}

@@ -66,13 +66,20 @@ func TestRules(t *testing.T) {
 		"a lock does not excuse a whole save":     {steps: "A:lock, A:write 0 4, A:close, B:lock, B:write 0 4, B:close", current: "BBBB", copies: "AAAA"},
 		"a flush does not end a locked save": {
 			steps: "A:lock, A:write 0 4, A:close, B:lock, B:write 0 1, B:flush, C:timer, B:write 1 4, B:close", current: "BBBB", copies: "AAAA"},
-		"a lock and a read excuse any update":  {steps: "A:lock, A:write 0 4, A:close, B:read 0 1, B:lock, B:write 0 4, B:close", current: "BBBB"},
-		"a loaded draft is not a conflict":     {steps: "A:write 0 4, A:flush, C:load, C:overwrite, C:write 0 4, C:close, A:close", current: "CCCC"},
-		"a late append merges with a rotation": {steps: "B:read, B:resize 0, B:close, A:write 4 5, A:close", current: "0000A"},
-		"a flushed log goes on at offset 0":    {steps: "A:append, A:flush, B:read, B:resize 0, B:close, A:write 0 1, A:close", current: "A"},
-		"a slot of a flushed file is updated":  {steps: "A:write 0 4, A:flush, B:write 2 3, A:write 0 1, A:close, B:close", current: "AABA", reported: "AAAA"},
-		"a close leaves a rotated log empty":   {steps: "A:append, B:resize 0, B:close, A:close", reported: "ooooA"},
-		"a log follows a rotation":             {steps: "A:append, B:resize 0, B:close, A:append, A:close", current: "A", reported: "ooooA"},
+		"a lock and a read reduce a copy to a report": {
+			steps: "A:lock, A:write 0 4, A:close, B:read 0 1, B:lock, B:write 0 4, B:close", current: "BBBB", reported: "AAAA"},
+		"also for an unflushed update": {
+			steps: "A:lock, A:write 2 3, B:lock, B:read 0 1, B:write 0 4, B:close, A:close", current: "BBBB", reported: "ooAo"},
+		"a lock and a read excuse a partial update": {steps: "A:lock, A:write 0 4, A:close, B:lock, B:read 0 1, B:write 2 4, B:close", current: "AABB"},
+		"a locked save in parts keeps an update that only its last part reaches": {
+			steps: "A:lock, A:write 3 4, A:close, B:lock, B:write 0 2, B:flush, C:timer, B:write 2 4, B:close", current: "BBBB", copies: "oooA"},
+		"a locked save that ends before an update keeps nothing": {steps: "A:lock, A:write 3 4, A:close, B:lock, B:write 0 3, B:close", current: "BBBA"},
+		"a loaded draft is not a conflict":                       {steps: "A:write 0 4, A:flush, C:load, C:overwrite, C:write 0 4, C:close, A:close", current: "CCCC"},
+		"a late append merges with a rotation":                   {steps: "B:read, B:resize 0, B:close, A:write 4 5, A:close", current: "0000A"},
+		"a flushed log goes on at offset 0":                      {steps: "A:append, A:flush, B:read, B:resize 0, B:close, A:write 0 1, A:close", current: "A"},
+		"a slot of a flushed file is updated":                    {steps: "A:write 0 4, A:flush, B:write 2 3, A:write 0 1, A:close, B:close", current: "AABA", reported: "AAAA"},
+		"a close leaves a rotated log empty":                     {steps: "A:append, B:resize 0, B:close, A:close", reported: "ooooA"},
+		"a log follows a rotation":                               {steps: "A:append, B:resize 0, B:close, A:append, A:close", current: "A", reported: "ooooA"},
 		"a device that has read nothing rewrites its record": {
 			steps:   "A:write 3 4, A:close, C:open, D:open, C:write 0 1, C:flush, A:timer, D:write 0 1, D:flush, A:timer, C:write 0 1, C:close, D:close",
 			current: "CooA", reported: "CooA DooA"},

@@ -21,6 +21,8 @@ type Session struct {
 	beforeOverlay *sequentialSave
 	// unread covers the bytes of view that a merge has changed since the device read them.
 	unread rangeSet
+	// accepted covers the bytes that acceptLockedWrites has taken from unread, until they are read or replaced.
+	accepted rangeSet
 	// counter is that of the last write, and flushedCounter that of the last flushed one.
 	counter, flushedCounter uint64
 	// isCounterPrivate means that no other state includes the last write, so that the next can share its writeID.
@@ -144,11 +146,13 @@ func (s *Session) mergeSource(source version, effects *Effects) {
 		if s.counter > 0 {
 			s.isolated.merged.addBounded(r)
 		}
+		s.accepted.removeBounded(r)
 		if s.unread.addBounded(r); s.overlay != 0 {
 			s.overlaid.add(r)
 		}
 	}
 	s.unread.remove(rangeFrom(s.Size()))
+	s.accepted.remove(rangeFrom(s.Size()))
 	if s.overlay != 0 {
 		m.copyChanges(s.overlay, effects)
 		return
@@ -185,6 +189,7 @@ func (s *Session) Read(r Range) (parts []Part, effects Effects) {
 	}
 	s.readVector, s.hasRead, s.hasReadView, s.hasReadSinceMerge = s.view.vector, true, true, true
 	s.unread.removeBounded(r)
+	s.accepted.removeBounded(r)
 	s.acceptLockedWrites()
 	r = r.intersect(Range{End: s.Size()})
 	addPart := func(content ContentID, end int64) {
@@ -209,7 +214,7 @@ func (s *Session) Lock() (effects Effects) {
 	s.hasLocked = true
 	// An update ends with the next lock, not with its flush, which may be the first of a whole save.
 	s.stream.releaseReplaced(func(r *replacedVersion) bool {
-		return r.cause == causeLockedBytes && r.replacedBy.session == s && !s.IsDirty() && s.stream.head.vector.includes(writeID{s, s.counter})
+		return r.isUnderLocks() && r.replacedBy.session == s && !s.IsDirty() && s.stream.head.vector.includes(writeID{s, s.counter})
 	}, &effects)
 	for _, source := range s.listSources() {
 		if slices.ContainsFunc(source.vector, func(id writeID) bool { return isOrderedByLocks(id) && !s.view.vector.includes(id) }) {
@@ -221,9 +226,17 @@ func (s *Session) Lock() (effects Effects) {
 }
 
 // acceptLockedWrites lets any read by a device that locks stand for a read of all locked writes. A database
-// learns from its header that it has changed, and then reuses free pages without reading them.
+// learns from its header that it has changed, and then reuses free pages without reading them. So may a stale editor, whose
+// whole save is therefore reported.
 func (s *Session) acceptLockedWrites() {
 	if s.hasLocked && len(s.unread) > 0 && s.hasReadSinceMerge {
+		for _, r := range s.unread {
+			for _, e := range s.view.writes.split(r) {
+				if isOrderedByLocks(e.id) {
+					s.accepted.addBounded(e.Range)
+				}
+			}
+		}
 		s.markRead(isOrderedByLocks)
 	}
 }

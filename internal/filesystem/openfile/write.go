@@ -220,7 +220,18 @@ func (s *Session) recordChange(r Range, effects *Effects) writeID {
 			s.keepReplacedVersion(e, id, effects)
 		}
 	}
+	if r.Start == 0 && !r.isEmpty() && len(s.unread.intersect(r)) == 0 {
+		s.keepPendingVersion(id, effects)
+	}
+	for _, accepted := range s.accepted.intersect(r) {
+		for _, e := range s.view.writes.split(accepted) {
+			if e.id.session != s {
+				s.keepHolder(e, id, causeAcceptedBytes, effects)
+			}
+		}
+	}
 	s.unread.removeBounded(r)
+	s.accepted.removeBounded(r)
 	s.hasQueriedSize, s.emptiedBy = false, writeID{}
 	s.view.writes.set(extent{r, id})
 	return id

@@ -72,7 +72,7 @@ var stateFields = map[string]statefields.Fields{
 	"openfile.Stream": {Recorded: "head headAuthor drafts sessions copies replaced abandoned lastID compactedLength", Derived: "planned"},
 	"openfile.Session": {
 		Recorded: "Owner stream number written view overlay overlaid beforeOverlay unread counter flushedCounter isCounterPrivate readVector hasRead " +
-			"hasReadFirst hasReadView hasReadSinceMerge hasReadBeforeMerge hasLocked queriedSize hasQueriedSize blindTruncation lacksHeader emptiedBy refusal isolated",
+			"accepted hasReadFirst hasReadView hasReadSinceMerge hasReadBeforeMerge hasLocked queriedSize hasQueriedSize blindTruncation lacksHeader emptiedBy refusal isolated",
 	},
 	"openfile.version":         {Recorded: "state content"},
 	"openfile.state":           {Recorded: "vector writes end"},
