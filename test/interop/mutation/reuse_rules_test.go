@@ -23,7 +23,7 @@ func TestCacheTestsFailWithoutEachRuleOfReuse(t *testing.T) {
 	removals := map[string]edit{
 		"TestPacksOfASourceAreHeldBeforeTheirCheck":     {"storage/cache/holds.go", ", local.sourceChunks)", ")"},
 		"TestSaveAsUsesOnlyThePacksOfTheCheckedVersion": {"storage/cache/content_check.go", "check.LayoutDigest != nil &&", "false &&"},
-		"TestSaveAsOfAnUnusableSourceUploadsEverything": {"storage/cache/content_check.go", "_, err = chunker.DecodeChunk(", "_, _ = chunker.DecodeChunk("},
+		"TestSaveAsOfAnUnusableSourceUploadsEverything": {"storage/cache/content_check.go", "return verifyCheckRead(reads[index], object)", "_ = object; return nil"},
 	}
 	var edits []edit
 	for _, removal := range removals {
