@@ -3,6 +3,10 @@
 Comparisons between releases, and the commits behind the manual's results. [Performance](../docs/performance.md), [scale](../docs/scale.md) and
 [testing](../docs/testing.md) have the methods and the current figures, and [the baseline](baseline.md) has those of the first complete version.
 
+## What the fixes after df049876 cost
+
+[The manual's figures](../docs/performance.md#the-current-version) are of 76a9a940, before the last fixes of regressions. Those of df049876 against 9e351ba are in that page at df049876.
+
 ## Tested commits
 
 | Result | Commit |
