@@ -57,12 +57,17 @@ func TestOldDiskKeepsADraftWithoutASuccessorAsACopy(t *testing.T) {
 
 // publishFromBackup lets the backup of A publish its draft, runs script, and starts A from its present disk.
 func publishFromBackup(c *cluster, script string) {
+	runOnBackup(c, "A restore; A heal; tree => f=ab23456789; "+script)
+}
+
+// runOnBackup runs script, which restores the backup of A, and then starts A from its present disk.
+func runOnBackup(c *cluster, script string) {
 	g := c.gateways[0]
 	standby := g.backup
 	c.runScript("A back-up")
 	primary := g.backup
 	g.backup = standby
-	c.runScript("A restore; A heal; tree => f=ab23456789; " + script + "; sync")
+	c.runScript(script + "; sync")
 	g.backup = primary
 	c.runScript("A restore; A wait-ready")
 }
@@ -101,5 +106,20 @@ func TestPublishedDraftGivesWayToItsSuccessor(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// Each disk merges a state of the draft with the changes of B that it has. Only the backup has the second change.
+func TestMergedDraftIsNoBaseOfItsSuccessor(t *testing.T) {
+	for _, ending := range draftEndings {
+		t.Run(ending.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, true)
+				c.runScript("share f 0123456789; A open h f write; A lock h 0 10; A write-at h 0 ab; A flush h")
+				c.runScript("B write f:first 1; sync; A back-up; A partition; B write f:second 2; wait 1s; " + ending.script)
+				runOnBackup(c, "A restore-without-index; A heal; A wait-ready; sync; B read f => ab23456789; B read f:second => 2")
+				c.runScript("sync; B read f:first => 1; B read f:second => 2")
+			})
+		})
 	}
 }

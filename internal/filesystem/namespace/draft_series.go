@@ -9,6 +9,9 @@ import (
 // The successive states of one draft in one process form a series, which ends when a state becomes a version. Each
 // state replaces the one before. Their save IDs are draftSaveIDStep apart, modulo 2^64, so a second copy of the
 // journal cannot publish an earlier state without that relation being known.
+//
+// The IDs of a series are odd. A state that is merged with another site's change has the next ID, which is even and
+// belongs to no series, because a later state may lack that change.
 const (
 	draftSaveIDStep = 1 << 40
 	// maxDraftSeriesLength is half the number of save IDs with that step, which makes their order unambiguous.
@@ -21,12 +24,12 @@ type DraftSeries struct {
 	length     int
 }
 
-// AssignSaveID returns the save ID of the state that replaces previous, which may be nil. It returns randomID, and
-// starts a new series, unless previous has the last ID that s has assigned.
+// AssignSaveID returns the save ID of the state that replaces previous, which may be nil. It starts a new series
+// from randomID unless previous has the last ID that s has assigned.
 func (s *DraftSeries) AssignSaveID(previous *record.Version, randomID uint64) uint64 {
 	next := s.lastSaveID + draftSaveIDStep
-	if previous == nil || previous.SaveId != s.lastSaveID || s.length == maxDraftSeriesLength || next == 0 {
-		next, s.length = randomID, 0
+	if previous == nil || previous.SaveId != s.lastSaveID || s.length == maxDraftSeriesLength {
+		next, s.length = randomID|1, 0
 	}
 	s.lastSaveID = next
 	s.length++
@@ -43,7 +46,8 @@ func ContinuesDraft(later, earlier *record.Version, earlierSeriesIDs ...uint64) 
 		distance := saveID - earlier.SaveId
 		return distance%draftSaveIDStep == 0 && distance/draftSaveIDStep < maxDraftSeriesLength
 	}
-	return later.SaveId != earlier.SaveId && (isAtOrAfterEarlier(later.SaveId) || slices.ContainsFunc(earlierSeriesIDs, isAtOrAfterEarlier))
+	isSameSeries := later.SaveId%2 == 1 && isAtOrAfterEarlier(later.SaveId)
+	return later.SaveId != earlier.SaveId && (isSameSeries || slices.ContainsFunc(earlierSeriesIDs, isAtOrAfterEarlier))
 }
 
 // ListEarlierSeriesIDs returns record.Draft.earlier_series_ids for next, which replaces previous. previous may be nil.
