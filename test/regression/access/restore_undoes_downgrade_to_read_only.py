@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """rights2-4: a file that is restored on the page must not be writable by a user whom its directory has since made read-only.
 
-Ruling 7: the restore acts like the user's own save of those bytes. --control makes that save instead.
+The restore acts like the user's own save of those bytes. --control makes that save instead.
 """
 from accesslib import FULL, IS_CONTROL, allow_users, encode_ace, encode_descriptor, is_denied, try_call
 from portal_harness import run

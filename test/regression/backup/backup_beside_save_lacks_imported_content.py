@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""operator8-10 (operator7-13, ruling 8): another tool has overwritten the key of an imported file, and a user saves that file during the backup.
+"""operator8-10 (operator7-13): another tool has overwritten the key of an imported file, and a user saves that file during the backup.
 
 The backup has the file of its instant, but not the content. The final `verify` checks only current files, so the script exits with 0.
 --control omits the save, and the script then exits with 3.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""operator7-9 (G53, ruling 5): a move leaves a possibly overwritten version behind, and no step says so.
+"""operator7-9 (G53): a move leaves a possibly overwritten version behind, and no step says so.
 
 Every command exits with 0, and the moved volume still lists the notice. --control does not move the bucket.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""operator8-2 (ruling 8): a scheduled backup starts while the previous one still runs. It takes over the hold and exits with 0,
+"""operator8-2: a scheduled backup starts while the previous one still runs. It takes over the hold and exits with 0,
 although the previous one has meanwhile synchronized the destination to its earlier instant. --control runs them in sequence.
 """
 import threading

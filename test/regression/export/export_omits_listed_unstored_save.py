@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""operator7-11 (G66, ruling 8): `export` exits with 0 and no remark while the bucket itself lists acknowledged saves as unstored.
+"""operator7-11 (G66): `export` exits with 0 and no remark while the bucket itself lists acknowledged saves as unstored.
 
 The store refuses paris's uploads, but takes its status. --control lets the uploads pass.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""operator8-3 (ruling 8): after one export to a prefix that another tool also writes, `import` ignores that tool's keys and exits with 0.
+"""operator8-3: after one export to a prefix that another tool also writes, `import` ignores that tool's keys and exits with 0.
 
 --control omits the export.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""operator7-17 (G55, ruling 8): the documented cut-over run of `migrate` exits with 0 and omits an edit that kept the size and the write time.
+"""operator7-17 (G55): the documented cut-over run of `migrate` exits with 0 and omits an edit that kept the size and the write time.
 
 --control lets the edit change the write time.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""operator8-8 (ruling 8): a later run does not apply a directory's changed extended attribute, and exits with 0.
+"""operator8-8: a later run does not apply a directory's changed extended attribute, and exits with 0.
 
 --control changes the attribute before the first run.
 """

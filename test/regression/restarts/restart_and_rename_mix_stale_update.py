@@ -2,7 +2,7 @@
 """restart2-5: a computer loads a file, a colleague saves a shorter one, and the first opens it for writing. The gateway restarts, the colleague renames
 the file, and the first updates one record through its reclaimed handle.
 
-The update must apply to the version that its computer has loaded, as it does without the restart (W6, ruling 3). --control only drops the connections.
+The update must apply to the version that its computer has loaded, as it does without the restart (W6). --control only drops the connections.
 --no-rename leaves the rename out. The loaded version is replaced during an outage, so it is never stored.
 """
 import os

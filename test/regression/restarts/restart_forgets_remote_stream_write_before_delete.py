@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """restart2-3: a file is open in one office while another writes a named stream of it. The gateway restarts, and the reclaimed handle deletes the file.
 
-The deleter has never seen that stream, so a conflict copy must keep it, as it does without the restart (W6, ruling 3). --control only drops the connections.
+The deleter has never seen that stream, so a conflict copy must keep it, as it does without the restart (W6). --control only drops the connections.
 """
 import os
 import time

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """restart2-4: a file is open while another office saves it. Later a computer loads that save and deletes the file. The gateway restarts before the last close.
 
-The answered delete must take effect at that close, as it does without the restart (W6, ruling 3). --control only drops the connections.
+The answered delete must take effect at that close, as it does without the restart (W6). --control only drops the connections.
 """
 import os
 import time

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""operator7-14 (G67, ruling 8): `restore --user` exits with 0 and prints that no change is left to undo, while that user's ACL locks everyone else out.
+"""operator7-14 (G67): `restore --user` exits with 0 and prints that no change is left to undo, while that user's ACL locks everyone else out.
 
 --control overwrites the file instead of changing its ACL.
 """

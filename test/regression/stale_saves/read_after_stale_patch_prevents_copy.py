@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""saves9-7 (B3, ruling 4): a stale partial save overwrites another office's edit that its device has never read, and then reads the file back.
+"""saves9-7 (B3): a stale partial save overwrites another office's edit that its device has never read, and then reads the file back.
 
 That read returns the device's own bytes. A conflict copy is expected. --control omits the read.
 """
