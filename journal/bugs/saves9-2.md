@@ -6,3 +6,4 @@
 - **Fix:** Both get a listed notice if this office wrote the version: a whole save through a handle that locks and reads, by a device that has loaded the version; and a partial save that reads a change and then writes those bytes.
 - **Cost:** A stale editor of that office which sends those requests gets a listed notice and no copy.
 - **Test:** `test/regression/run.py saves9-2` and `stale_patches.txt`.
+- **The price of this fix is open:** a stale editor in the same office that sends those requests gets only a listed notice. `stale_saves/local_stale_patch_with_header_gets_no_copy.py` demands its copy.

@@ -53,3 +53,9 @@ func TestBatchWithDeletedSidecarsAppearsWithin30Seconds(t *testing.T) {
 	}
 	checkBatchFreshness(t, steps)
 }
+
+func TestStalePatchOfAReadPageMakesOneCopy(t *testing.T) { runOpenScenarios(t, "page_read") }
+
+func TestStalePatchWithAHeaderInOneOfficeMakesACopy(t *testing.T) {
+	runOpenScenarios(t, "local_stale_patch")
+}

@@ -79,8 +79,8 @@ func TestDecide(t *testing.T) {
 		"patch after a header read":        {newPatch(hasOther, PatchEvidence{HasRead: true}), replacesChange, diverged},
 		"increment after a header read":    {newPatch(hasOther, PatchEvidence{HasRead: true, IsIncrement: true}), replacesChange, Decision{Verdict: VerdictDiverged, Rebases: true}},
 		"patch after a scan":               {newPatch(hasBoth, PatchEvidence{}), replacesChange, marked},
-		"first patch of a page":            {newPatch(hasOther, PatchEvidence{}), replacesReadPage, diverged},
-		"later patch of a page":            {newPatch(hasOther, PatchEvidence{FollowsPatch: true}), replacesReadPage, marked},
+		"first patch of a page":            {newPatch(hasOther, PatchEvidence{HasRead: true}), replacesReadPage, diverged},
+		"later patch of a page":            {newPatch(hasOther, PatchEvidence{HasRead: true, FollowsPatch: true}), replacesReadPage, marked},
 
 		"second program":           {Evidence{BaseEvidence: hasCurrent, Programs: ProgramEvidence{MayBeSeveral: true}}, origins{CompareLastLoad: OriginOlder}, diverged},
 		"possible second program":  {Evidence{BaseEvidence: hasCurrent, Programs: ProgramEvidence{MayBeSeveral: true, HasLoadedSave: true}}, nil, unproven},
