@@ -122,6 +122,9 @@ Entries describe the code as it was when they were written. [The manual](../READ
 
 - [Baseline: the first complete version](baseline.md)
 - [Against the last release](against-the-last-release.md)
+- [Finds, and how many of them a fix caused](finds-and-regressions.md)
+- [The journaled state of write sessions](session-state.md)
+- [Proof for stale saves](stale-save-proof.md)
 - [Parked features](parked-features.md)
 - [Leaving an overloaded relay](overloaded-relays.md)
 - [Where the time goes](where-the-time-goes.md)

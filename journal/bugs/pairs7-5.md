@@ -6,3 +6,4 @@
 - **Fix:** The IDs of a series are odd, and `namespace.ContinuesDraft` does not relate two even IDs. The ID of a merged state stays that of df049876.
 - **Cost:** A merged state is no base of its successor, so such a split ends as at df049876 (pairs7-2).
 - **Tests:** `TestMergedDraftIsNoBaseOfItsSuccessor`, `pairs/split_discards_edit_merged_into_draft.py`.
+- **pairs7-7 (open, worse than df049876):** If a durable handle holds the file through the split and another office has edited it, the rolled-back page takes the name and that edit becomes the copy. Nothing is lost. It was not traced, and has no script.

@@ -1,0 +1,33 @@
+# Finds, and how many of them a fix caused
+
+Models tested the unchanged programs as separate processes. Each tester worked for 12 to 35 minutes, on a machine at a load average of 30 to 160.
+
+## The first batch of fixes after df049876
+
+| Tested | IDs | Finds | Caused by a fix |
+|---|---|---|---|
+| df049876: recorded histories, pairs with old disks, `gc` in an absence | history6 | 5 | |
+| df049876: replays, notifications, presence, Kerberos, Samba's replies | clients7 | 7 | |
+| df049876: import, export, repair, Object Lock | operator7 | 21 | |
+| The fixes of stale saves and readers | saves9 | 11 | 7 |
+| Those of restarts | restart2 | 6 | 3 |
+| Those of directories | tree2 | 10 | 10 |
+| Those of the tools | operator8 | 10 | 5 |
+| Those of access, outages and pairs | rights2, outages2 | 7 | 5 |
+| That of drafts in a split | pairs7 | 7 | 2 |
+
+So 32 of the 51 finds in fixed code came from the fixes. Existing tests caught three more: saves8-1, core6-11, and the spurious events in [rights-7](bugs/rights-7.md). A new test showed commit-5.
+**The fixes of those 51 finds have had no tester.** Nor have enterprise-1's, and several fixes that their testers only read: content-2, history5-9, history6-2, history6-3, pairs-7, the repair of damage, and most of the `rights` bugs.
+
+The directory fixes did worst. They repair a race after the fact, by moving and restoring files, and each repair guessed which files it was meant for. The second attempt limits each to what a record proves, and reports the rest.
+
+## What failed in the tests
+
+- `TestSimultaneousWritesInPlace` failed for 14 minutes after 64529ead, and 47ed5fcf fixed the product.
+- A new guard hid the removal of another from every seed, so that mutation searched for 22 minutes. It now removes both.
+- Under a load average of 60 to 120, `linux_parallel_appends.py` lost rows once while the spurious events of rights-7 broke its leases, and passed after their fix. That this was the cause is inferred.
+- `restore_new_directory.py` failed once, most likely with programs that had no `docs/` beside them, so that the harness ran an older backup script. It then passed 6 of 6 runs.
+
+## Not run on this code
+
+The 1,000-fault check, a sweep of more than 2,500 seeds, the 40 GB backlog, and the rename of 80,000 files after the last directory fixes. The leaks below format version 4 end because such a volume is now raised at once; their scripts have not run on a volume that 9e351ba wrote.
