@@ -134,7 +134,9 @@ func (e *editor) close() *editor {
 // reconnectAs drops the connection, and continues with the same document through successor.
 func (e *editor) reconnectAs(successor *device) {
 	e.client.Close()
-	e.device = successor
+	if e.device = successor; e.handle != nil { // Nothing orders the end of that connection before the successor's requests.
+		successor.waitUntilReleased(e.filePath)
+	}
 	e.handle = nil
 }
 

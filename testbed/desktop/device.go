@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/cloudsoda/go-smb2"
 
@@ -17,6 +18,9 @@ import (
 	"sitefs/testbed/smbclient"
 	"sitefs/testbed/workload"
 )
+
+// releaseTimeout is how long a gateway may take to close the handles of a connection that its client has closed.
+const releaseTimeout = 5 * time.Second
 
 // device is one user's computer, connected to one site.
 type device struct {
@@ -91,15 +95,39 @@ type rawHandle struct {
 	id   wire.FileID
 }
 
-func (d *device) openRaw(filePath string, access uint32) rawHandle {
+func (d *device) connectRaw() *smbtest.Client {
 	socket, err := d.client.Dial(d.cell.ctx)
 	d.cell.check(err)
 	d.cell.cleanups = append(d.cell.cleanups, func() { socket.Close() })
 	client := smbtest.NewClient(d.cell, socket)
 	client.GUID = d.client.GUID()
 	client.Mount(smbtest.Credentials{User: d.user, NTHash: auth.HashPassword(password)}, cluster.ShareName)
-	create := smbtest.Create{Name: strings.ReplaceAll(filePath, "/", `\`), Access: access, Disposition: smbtest.DispositionOpen}
-	return rawHandle{client, d.cell, client.RequireSuccess(smbtest.NewCreate(create)).FileID()}
+	return client
+}
+
+func newOpenRequest(filePath string, access uint32) smbtest.Request {
+	return smbtest.NewCreate(smbtest.Create{Name: strings.ReplaceAll(filePath, "/", `\`), Access: access, Disposition: smbtest.DispositionOpen})
+}
+
+func (d *device) openRaw(filePath string, access uint32) rawHandle {
+	client := d.connectRaw()
+	return rawHandle{client, d.cell, client.RequireSuccess(newOpenRequest(filePath, access)).FileID()}
+}
+
+// waitUntilReleased waits until no handle at the device's site keeps filePath from being renamed. It reads nothing.
+func (d *device) waitUntilReleased(filePath string) {
+	client := d.connectRaw()
+	defer client.Socket.Close()
+	for deadline := time.Now().Add(releaseTimeout); time.Now().Before(deadline); workload.Sleep(d.cell.ctx, pollInterval) {
+		response := client.Call(newOpenRequest(filePath, security.Delete))
+		if response.Status == wire.StatusSuccess {
+			client.RequireSuccess(smbtest.NewClose(response.FileID()))
+		}
+		if response.Status != wire.StatusSharingViolation {
+			return
+		}
+	}
+	d.cell.abort("%s is still open %s after its connection was closed", filePath, releaseTimeout)
 }
 
 func (h rawHandle) close() { h.RequireSuccess(smbtest.NewClose(h.id)) }
