@@ -25,7 +25,7 @@ var sessionMutations = map[string]edit{
 	"a save does not merge an unfinished overwrite":                     {"filesystem/openfile/session.go", " && !s.isSeparateSave(source)", ""},
 	"a lock ignores devices that do not lock":                           {"filesystem/openfile/session.go", "return isOrderedByLocks(id) && ", "return "},
 	"a lock does not excuse a whole save":                               {"filesystem/openfile/session.go", " && s.hasReadSinceMerge {", " {"},
-	"a lock and a read excuse any update":                               {"filesystem/openfile/session.go", "s.markRead(isOrderedByLocks)", ""},
+	"a lock and a read reduce a copy to a report":                       {"filesystem/openfile/session.go", "s.markRead(isOrderedByLocks)", ""},
 	"a loaded draft is not a conflict":                                  {"filesystem/openfile/session.go", "s.markRead(loaded.vector.includes)", ""},
 
 	"an append merges the rows before it":                        {"filesystem/openfile/write.go", "case s.isAppendToOthers(r.Start):", "case false:"},
