@@ -26,7 +26,7 @@ The directory fixes did worst. They repair a race after the fact, by moving and 
 - `TestSimultaneousWritesInPlace` failed for 14 minutes after 64529ead, and 47ed5fcf fixed the product.
 - A new guard hid the removal of another from every seed, so that mutation searched for 22 minutes. It now removes both.
 - Under a load average of 60 to 120, `linux_parallel_appends.py` lost rows once while the spurious events of rights-7 broke its leases, and passed after their fix. That this was the cause is inferred.
-- The desktop test's editor with a new client GUID met a sharing violation: it closed its connection and renamed from a new one before the gateway had seen the close. It now waits up to 5 s for the handle's release.
+- The desktop test's editor with a new client GUID met a sharing violation: it closed its connection and renamed from a new one before the gateway had seen the close. It now waits up to 5 s for the handle's release, but only before a rename at the same running gateway. Two behaviors save in place beside a connection that stays open.
 - The two mutations of the possibly overwritten mark each search for about six minutes, since no probe builds their situation. At df049876 the one that was timed took 74 s.
 - 1c9f3bfe renamed a case of `TestRules`, so its mutation selected no test. It now names the case that fails without the rule.
 - `restore_new_directory.py` failed once, most likely with programs that had no `docs/` beside them, so that the harness ran an older backup script. It then passed 6 of 6 runs.

@@ -134,11 +134,16 @@ func (e *editor) close() *editor {
 // reconnectAs drops the connection, and continues with the same document through successor.
 func (e *editor) reconnectAs(successor *device) {
 	e.client.Close()
-	if e.device = successor; e.handle != nil { // Nothing orders the end of that connection before the successor's requests.
+	// Nothing orders the end of that connection before the successor's requests, and its handle refuses a rename.
+	isSameGateway := successor.siteIndex == e.siteIndex && !e.cell.hasAppliedFaults
+	if e.handle != nil && isSameGateway && e.application.style != workload.StyleInPlace {
 		successor.waitUntilReleased(e.filePath)
 	}
-	e.handle = nil
+	e.continueAs(successor)
 }
+
+// continueAs continues with the same document through successor, and leaves the former connection and its handle open.
+func (e *editor) continueAs(successor *device) { e.device, e.handle = successor, nil }
 
 // waitForArrival waits until every site serves the editor's document.
 func (e *editor) waitForArrival() *editor {

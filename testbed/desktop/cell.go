@@ -40,6 +40,8 @@ type cell struct {
 	err      error
 	result   CellResult
 
+	hasAppliedFaults bool
+
 	// savedEdits holds every edit that was saved.
 	savedEdits editSet
 	// revocableEdits holds those that their own author overwrote on the same computer, which sitefs need not keep.
@@ -146,5 +148,6 @@ func (c *cell) sleep(duration time.Duration) {
 
 // applyFaults applies actions to homeSite, once all cells of the group have asked for them.
 func (c *cell) applyFaults(actions ...cluster.Action) {
+	c.hasAppliedFaults = true
 	c.check(c.group.requestFaults(actions))
 }

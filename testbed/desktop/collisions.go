@@ -111,6 +111,8 @@ var staleEditorBehaviors = []behavior{
 	{name: "travels-to-colleague", expected: expectCopy, run: newStaleSave(func(_ *cell, stale *editor) { stale.reconnectAs(stale.relocate(otherSite)) })},
 	{name: "new-address", expected: expectCopy, run: newStaleSave(func(_ *cell, stale *editor) { stale.reconnectAs(stale.relocate(homeSite)) })},
 	{name: "new-guid-and-address", expected: expectCopy, run: newStaleSave(func(c *cell, stale *editor) { stale.reconnectAs(c.connect(alice, homeSite)) })},
+	{name: "new-guid-beside-old-connection", expected: expectCopy, applications: []application{inDesign},
+		run: newStaleSave(func(c *cell, stale *editor) { stale.continueAs(c.connect(alice, homeSite)) })},
 	{name: "new-guid-and-office", expected: expectCopy, run: newStaleSave(func(c *cell, stale *editor) { stale.reconnectAs(c.connect(alice, thirdSite)) })},
 	{name: "colleague-in-same-office", expected: expectCopy, applications: applicationsWithoutHandle,
 		run: newStaleSaveAfter(func(c *cell, _ *editor) { c.connect(bob, homeSite).editDocument() }, doNothing)},

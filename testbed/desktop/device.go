@@ -24,21 +24,22 @@ const releaseTimeout = 5 * time.Second
 
 // device is one user's computer, connected to one site.
 type device struct {
-	cell   *cell
-	user   string
-	client *smbclient.Client
-	share  *smb2.Share
+	cell      *cell
+	user      string
+	client    *smbclient.Client
+	share     *smb2.Share
+	siteIndex int
 }
 
 // connect returns a device with a new GUID and address.
 func (c *cell) connect(user string, siteIndex int) *device {
 	endpoint := c.group.cluster.Description().GetEndpoint(siteIndex)
 	endpoint.User, endpoint.Password = user, password
-	return c.mount(user, smbclient.New(endpoint))
+	return c.mount(user, siteIndex, smbclient.New(endpoint))
 }
 
-func (c *cell) mount(user string, client *smbclient.Client) *device {
-	d := &device{cell: c, user: user, client: client}
+func (c *cell) mount(user string, siteIndex int, client *smbclient.Client) *device {
+	d := &device{cell: c, user: user, client: client, siteIndex: siteIndex}
 	c.cleanups = append(c.cleanups, client.Close)
 	c.check(client.Run(c.ctx, workload.OperationTimeout, func(share *smb2.Share) error {
 		d.share = share.WithContext(c.ctx)
@@ -49,7 +50,7 @@ func (c *cell) mount(user string, client *smbclient.Client) *device {
 
 // relocate returns the same computer with another address, connected to the site with index siteIndex.
 func (d *device) relocate(siteIndex int) *device {
-	return d.cell.mount(d.user, d.client.Relocate(d.cell.group.cluster.Description().Sites[siteIndex].SMBAddress))
+	return d.cell.mount(d.user, siteIndex, d.client.Relocate(d.cell.group.cluster.Description().Sites[siteIndex].SMBAddress))
 }
 
 func (d *device) openFile(filePath string, flag int) *smb2.File {

@@ -138,5 +138,7 @@ var turnBehaviors = []behavior{
 		sole.reconnectAs(sole.relocate(thirdSite))
 		sole.saveEdit().waitForArrival().reconnectAs(sole.relocate(homeSite))
 	})},
+	{name: "sole-editor-beside-old-connection", expected: expectNoConflict, applications: []application{inDesign},
+		run: newSoleEditor(func(c *cell, sole *editor) { sole.continueAs(c.connect(alice, homeSite)) })},
 	{name: "sole-editor-with-new-guid", expected: expectNoConflict, run: newSoleEditor(func(c *cell, sole *editor) { sole.reconnectAs(c.connect(alice, homeSite)) })},
 }
