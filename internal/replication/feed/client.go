@@ -62,6 +62,8 @@ type ClientConfig struct {
 	OnMissingPacks func(packIDs [][]byte)
 	// IsPutHeld, if set, delays each attempt of the put with a header for as long as it returns true. It must not block.
 	IsPutHeld func(*record.EntryHeader) bool
+	// AreChangesHeld, if set, delays each attempt of every put, and WaitWhileHeld, for as long as it returns true. It must not block.
+	AreChangesHeld func() bool
 	// Recovery may be nil.
 	Recovery Recovery
 	// Packs receives the packs that Relays push, if both are set.

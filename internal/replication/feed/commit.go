@@ -61,7 +61,7 @@ func (c *Client) commitChain(ctx context.Context, puts []EntryPut, delegationCou
 		pending.deltas = append(pending.deltas, c.encodeDelta(ctx, pending, index))
 		c.markDirectoryUsed(put)
 	}
-	if err := c.waitWhileHeld(ctx, pending.headers); err != nil { // Before it takes a part of the commit window.
+	if err := c.WaitWhileHeld(ctx, pending.headers); err != nil { // Before it takes a part of the commit window.
 		return 0, err
 	}
 	if err := c.checkPacks(ctx, pending); err != nil {
@@ -129,9 +129,12 @@ func (p *chain) isDone() bool {
 	return true
 }
 
-// waitWhileHeld returns nil once ClientConfig.IsPutHeld accepts none of headers.
-func (c *Client) waitWhileHeld(ctx context.Context, headers []*record.EntryHeader) error {
-	for c.config.IsPutHeld != nil && slices.ContainsFunc(headers, c.config.IsPutHeld) && ctx.Err() == nil {
+// WaitWhileHeld returns nil once ClientConfig.AreChangesHeld is false and ClientConfig.IsPutHeld accepts none of headers.
+func (c *Client) WaitWhileHeld(ctx context.Context, headers []*record.EntryHeader) error {
+	isHeld := func() bool {
+		return c.config.AreChangesHeld != nil && c.config.AreChangesHeld() || c.config.IsPutHeld != nil && slices.ContainsFunc(headers, c.config.IsPutHeld)
+	}
+	for isHeld() && ctx.Err() == nil {
 		_ = platform.Sleep(ctx, c.runtime, heldPutPollInterval)
 	}
 	return ctx.Err()
@@ -143,7 +146,7 @@ func (c *Client) waitToStartPut(ctx context.Context, headers ...*record.EntryHea
 	waitUntil(ctx, c.runtime, c.progress, connectGracePeriod-c.runtime.Now().Sub(c.startTime).Abs(), func() bool {
 		return !c.isConnecting() || c.getActiveSession() != nil
 	})
-	if err := c.waitWhileHeld(ctx, headers); err != nil {
+	if err := c.WaitWhileHeld(ctx, headers); err != nil {
 		return err
 	}
 	return c.progress.WaitUntil(ctx, withLock(&c.mu, func() bool {

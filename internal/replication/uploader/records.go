@@ -178,5 +178,8 @@ func (u *upload) publish(records ...*record.Record) error {
 	if err := u.config.Replica.SyncInBackground(u.runContext); err != nil {
 		return err
 	}
+	if err := u.config.Feed.WaitWhileHeld(u.runContext, nil); err != nil {
+		return err
+	}
 	return u.config.Feed.Publish(u.runContext, records...)
 }

@@ -69,6 +69,8 @@ type gateway struct {
 
 	// mayBeRetired asks watchRetirement for a check.
 	mayBeRetired atomic.Bool
+	// hasSeenRetirement is set from a batch that retires the site, and wasStoreUnreachable from an outage, until a check has ended.
+	hasSeenRetirement, wasStoreUnreachable atomic.Bool
 
 	stop context.CancelCauseFunc
 	// damagedStoreName is the store that ended the previous start, if any.
@@ -134,6 +136,7 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 		g.presenceFeed.observeBatches(batches)
 	}
 	term.Site.GetDetails = func() *record.SiteDetails { return g.admin.GetDetails() }
+	term.Site.Feed.AreChangesHeld = g.mayHaveMissedRetirement
 	term.Site.Membership.MergeFile = g.mergePeerFile
 	g.site, err = site.Open(term.Site)
 	defer func() { err = errors.Join(err, g.site.Close()) }()

@@ -116,18 +116,28 @@ func (g *gateway) checkRetirementAtTakeover(ctx context.Context) error {
 // observeRetirement requests a check if batches retire this site. They may be old ones, of a site that is reinstated.
 func (g *gateway) observeRetirement(batches []*record.Batch) {
 	if record.RetiresSite(batches, g.configuration.Site) {
-		g.mayBeRetired.Store(true)
+		g.hasSeenRetirement.Store(true)
+		g.mayBeRetired.Store(true) // A check in progress may precede the retirement.
 	}
+}
+
+// mayHaveMissedRetirement holds the site's changes while neither the feed nor the store has shown that it is not retired.
+func (g *gateway) mayHaveMissedRetirement() bool {
+	return g.wasStoreUnreachable.Load() && !g.site.Feed.IsCurrent() || g.hasSeenRetirement.Load()
 }
 
 // watchRetirement ends a running gateway whose site is retired.
 func (g *gateway) watchRetirement(ctx context.Context) error {
 	for platform.Sleep(ctx, platform.System{}, retirementPollInterval) == nil {
-		if !g.site.Feed.IsCurrent() { // It may catch up from a snapshot, which has no batches.
+		switch {
+		case !g.site.Monitor.IsReachable() && !g.hasSeenRetirement.Load():
+			g.wasStoreUnreachable.Store(true)
+			continue
+		case g.wasStoreUnreachable.Load() || g.hasSeenRetirement.Load():
+		case !g.site.Feed.IsCurrent(): // It may catch up from a snapshot, which has no batches.
 			g.mayBeRetired.Store(true)
 			continue
-		}
-		if !g.mayBeRetired.Swap(false) {
+		case !g.mayBeRetired.Swap(false):
 			continue
 		}
 		switch err := g.recheckRetirement(ctx); {
@@ -137,6 +147,8 @@ func (g *gateway) watchRetirement(ctx context.Context) error {
 		case err != nil && ctx.Err() == nil:
 			g.logger.Error("cannot check whether the site is retired", "error", err)
 		}
+		g.hasSeenRetirement.Store(false)
+		g.wasStoreUnreachable.Store(false)
 	}
 	return nil
 }
