@@ -29,7 +29,7 @@ func (m *Migration) findUnprovenDeletions(ctx context.Context, opened *directory
 			return nil, err
 		}
 		for name, copied := range absent {
-			if reason == "" && !copied.IsDeletionWithheld && !copied.IsLink {
+			if reason == "" && !copied.IsDeletionWithheld && !copied.IsLink && !opened.local.hidesFile(name, copied) {
 				continue
 			}
 			// The reason may be gone by the next run.
@@ -40,7 +40,7 @@ func (m *Migration) findUnprovenDeletions(ctx context.Context, opened *directory
 		}
 		if len(unproven) > 0 {
 			if reason == "" {
-				reason = "they were links, or an earlier run doubted their deletion"
+				reason = "they are hidden, they were links, or an earlier run doubted their deletion"
 			}
 			m.reportProblem(findingNotDeleted, opened.subject, "%d names are gone, such as %q, but %s. Their copies stay; --confirm-deletions deletes them",
 				len(unproven), slices.Min(slices.Collect(maps.Keys(unproven))), reason)
@@ -78,6 +78,9 @@ func (m *Migration) explainDoubtfulListing(opened *directory, absent map[string]
 	count, err := m.countRecords(opened.sourcePath, absent)
 	if count > maxUnconfirmedDeletionCount {
 		return fmt.Sprintf("they stand for more than %d files and directories", maxUnconfirmedDeletionCount), err
+	}
+	if m.isSamba && m.localShare == nil {
+		return "only a run on the server itself can tell that Samba does not hide them", err
 	}
 	return "", err
 }

@@ -34,6 +34,8 @@ type directory struct {
 
 	source        *openFile
 	sourceEntries []remote.Entry
+	// local is nil unless Migration.localShare is set.
+	local *localDirectory
 	// evidence precedes the listing.
 	evidence sourceEvidence
 	// ambiguousNames holds the names that the source lists for several files.
@@ -180,9 +182,19 @@ func (w *worker) openDirectory(subject *item) (*directory, error) {
 		return nil, errors.Join(errCycle, source.Close())
 	}
 	identity := source.getIdentity()
+	if w.localShare != nil {
+		if opened.local, err = w.localShare.readDirectory(subject); err != nil {
+			return nil, errors.Join(fmt.Errorf("list the server's disk: %w", err), source.Close())
+		}
+	}
 	listing, err := source.List()
 	if err := cmp.Or(err, source.Close()); err != nil {
 		return nil, fmt.Errorf("list the source: %w", err)
+	}
+	if w.localShare != nil {
+		if err := w.localShare.compareListing(opened.local, listing.Entries); err != nil {
+			return nil, fmt.Errorf("list the server's disk: %w", err)
+		}
 	}
 	opened.sourceEntries, opened.ambiguousNames = mergeEqualNames(listing.Entries)
 	opened.evidence = sourceEvidence{Identity: identity, IsLink: w.checksTraversal && opened.isLink(listing.ParentID)}

@@ -23,6 +23,8 @@ type item struct {
 	hasLookAlike bool
 	// identity is that of the file that inspectSource has opened last.
 	identity sourceIdentity
+	// isDirect is set if the server's disk shows that no symbolic link leads to that file.
+	isDirect bool
 	// Each of these is set once the problem is reported.
 	hasLinkFinding, hasConflictFinding bool
 	// copied is nil until the item has a copy.
@@ -54,6 +56,8 @@ func (w *worker) inspectSource(subject *item) (*openFile, error) {
 		err = errors.New("the file is encrypted, and its copy would not be")
 	case w.checksTraversal && !w.sourceNames.hasName(subject.getSourcePath(), file.FileID):
 		err = errNewFileID
+	case w.checksTraversal:
+		subject.isDirect, err = w.inspectLocalLink(subject, file.FileID)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -89,7 +93,9 @@ func (w *worker) convertDescriptor(subject *item, file *openFile) {
 			reportTrustee(sid, "%s has no access to the copy, nor to others in its directory, whose ACL does not name it")
 		}
 	}
-	w.restrictToOtherParents(subject, file)
+	if !subject.isDirect {
+		w.restrictToOtherParents(subject, file)
+	}
 }
 
 // newRecord returns a record which says that destinationName holds a copy of source.

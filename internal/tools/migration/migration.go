@@ -39,6 +39,7 @@ const (
 	findingMissing    = "missing-at-destination"
 	findingNotDeleted = "not-deleted"
 	findingSource     = "source"
+	findingHidden     = "hidden"
 )
 
 // Values of Config.SourceType.
@@ -91,10 +92,13 @@ type Migration struct {
 	// checksTraversal is set if a directory's ACL at the source also protects the files beneath it.
 	checksTraversal bool
 	filtersListings bool
-	lookUpAccount   accountLookup
-	closedParents   closedParentTable
-	sourceNames     sourceNameSet
-	cancel          context.CancelCauseFunc
+	isSamba         bool
+	// localShare is nil unless the source is a Samba share of this host.
+	localShare    *localShare
+	lookUpAccount accountLookup
+	closedParents closedParentTable
+	sourceNames   sourceNameSet
+	cancel        context.CancelCauseFunc
 
 	idleWorkers chan *worker
 	// directorySlots bounds the goroutines that walk directories.
@@ -124,7 +128,7 @@ func (m *Migration) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.config.Destination.ClientGUID = guid
+	m.config.Destination.ClientGUID, m.config.Source.RequestsLeases = guid, true
 	ctx, m.cancel = context.WithCancelCause(ctx)
 	defer m.cancel(nil)
 	m.lookUpAccount = newAccountLookup(ctx, m.config.Source.Endpoint)
@@ -153,7 +157,7 @@ func (m *Migration) syncSource(ctx context.Context) error {
 	for _, subject := range interrupted {
 		m.reportError(ctx, subject, m.withWorker(ctx, func(w *worker) error { return w.settleChange(subject) }))
 	}
-	if err := m.withWorker(ctx, (*worker).inspectServer); err != nil {
+	if err := m.withWorker(ctx, func(w *worker) error { return w.inspectServer(ctx) }); err != nil {
 		return fmt.Errorf("open %s: %w", m.config.Source, err)
 	}
 	if err := checkSharePermissions(ctx, m.config.Source.Endpoint); err != nil {
@@ -175,10 +179,9 @@ func (m *Migration) syncSource(ctx context.Context) error {
 }
 
 // inspectServer finds out how the source checks access, and reports what keeps a run from being complete.
-func (w *worker) inspectServer() error {
-	var isSamba bool
+func (w *worker) inspectServer(ctx context.Context) error {
 	err := w.source.Update(w.config.Source.Path, security.FileReadAttributes, func(file *remote.File) (err error) {
-		isSamba, err = file.IsServedBySamba()
+		w.isSamba, err = file.IsServedBySamba()
 		return err
 	})
 	if err != nil {
@@ -186,11 +189,21 @@ func (w *worker) inspectServer() error {
 	}
 	w.checksTraversal, w.filtersListings = w.config.SourceType != SourceWindows, w.source.FiltersListings
 	root := &item{parent: &directory{sourcePath: w.config.Source.Path}}
-	if !isSamba && w.config.SourceType == "" {
+	if !w.isSamba && w.config.SourceType == "" {
 		w.reportProblem(findingSource, root, "the server is not Samba and --source-type is not set, so ACLs are reduced as for a Unix server")
 	}
 	if w.filtersListings {
 		w.reportProblem(findingSource, root, "the share has access-based enumeration, so it may hide files from the account: turn that off, or copy from a second share without it")
+	}
+	if !w.isSamba {
+		return nil
+	}
+	if w.localShare, err = w.findLocalShare(ctx); errors.Is(err, remote.ErrDisconnected) {
+		return err
+	} else if err != nil {
+		w.reportProblem(findingSource, root, "Samba can hide files, links and share options such as valid users from a client: run the command as root on the server itself (%v)", err)
+	} else if limits := w.localShare.options.listAccessLimits(); len(limits) > 0 {
+		w.reportProblem(findingSource, root, "the share's options %q keep out users whom the copies admit: move them into the source's ACLs, and remove them", limits)
 	}
 	return nil
 }

@@ -18,6 +18,7 @@ func (m *Migration) syncTree(ctx context.Context, subject *item) error {
 	if err != nil {
 		return err
 	}
+	m.reportHiddenEntries(opened)
 	items, err := m.planDirectory(ctx, opened)
 	if err != nil {
 		return err
@@ -70,7 +71,7 @@ func (m *Migration) reportResult(ctx context.Context, subject *item, err error) 
 	switch {
 	case errors.Is(err, errDirectoryMissing):
 		m.reportProblem(findingMissing, subject, "%v", err)
-	case errors.Is(err, errCycle):
+	case errors.Is(err, errCycle), errors.Is(err, errClosedTarget):
 		m.reportProblem(findingLink, subject, "%v", err)
 	case err != nil:
 		m.reportError(ctx, subject, err)

@@ -129,7 +129,7 @@ func (w *worker) runWithRetries(ctx context.Context, step func(*worker) error) e
 		if remote.HasStatus(err, wire.StatusInvalidOwner) {
 			return errNotAdministrator
 		}
-		isTransient := errors.Is(err, remote.ErrDisconnected) || errors.Is(err, errChangedDuringRead) ||
+		isTransient := errors.Is(err, remote.ErrDisconnected) || errors.Is(err, errChangedDuringRead) || errors.Is(err, remote.ErrLeaseBroken) ||
 			remote.HasStatus(err, wire.StatusSharingViolation, wire.StatusFileLockConflict, wire.StatusDeletePending)
 		if !isTransient || attemptCount == maxAttemptCount || sleep(ctx, retryInterval) != nil {
 			return err

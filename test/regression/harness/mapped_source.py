@@ -5,8 +5,7 @@ READER_UID, STAFF_GID = 1, 1
 def add_reader(source):
     config = f"{source.directory}/smb.conf"
     domain = "S-1-5-21-" + "-".join(map(str, struct.unpack("<3I", hashlib.sha256(b"sitefs local user v1\0reader").digest()[:12])))
-    source.process.terminate()
-    source.process.wait()
+    source.stop_server()
     for name in "private", "state", "cache", "lock":
         shutil.rmtree(f"{source.directory}/{name}", ignore_errors=True)
         os.makedirs(f"{source.directory}/{name}", exist_ok=True)

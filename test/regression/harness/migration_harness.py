@@ -34,9 +34,30 @@ class Source:
         return self
 
     def __exit__(self, *_):
+        self.stop_server()
+        shutil.rmtree(self.directory, ignore_errors=True)
+
+    def list_rpc_daemons(self):
+        """Returns the process IDs of the daemons that this smbd has started. They leave its session, but keep its configuration file."""
+        process_ids = []
+        for name in filter(str.isdigit, os.listdir("/proc")):
+            with contextlib.suppress(OSError), open(f"/proc/{name}/cmdline", "rb") as file:
+                if f"--configfile={self.directory}/smb.conf".encode() in file.read().split(b"\0"):
+                    process_ids.append(int(name))
+        return process_ids
+
+    def stop_server(self):
         self.process.terminate()
         self.process.wait(60)
-        shutil.rmtree(self.directory, ignore_errors=True)
+
+        def kill_rpc_daemons():
+            process_ids = self.list_rpc_daemons()
+            for process_id in process_ids:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(process_id, signal.SIGKILL)
+            return not process_ids
+
+        require(wait_until(kill_rpc_daemons), "Samba's RPC daemons end")
 
     def connect(self):
         return Client(self.port, self.account, self.password, "old")
@@ -48,9 +69,12 @@ class Source:
                 file.write(content)
             os.utime(file.name, (write_time, write_time))
 
-    def start_migration(self, *arguments, source="", destination=""):
+    def start_migration(self, *arguments, source="", destination="", is_remote=False):
+        """is_remote hides the server's disk from the command, as on another host."""
         command = [f"{BIN_DIRECTORY}/sitefs", "migrate", f"//127.0.0.1:{self.port}/old/{source}", f"//127.0.0.1:{self.cluster.ports[0]}/files/{destination}", "--json",
                    "--source-user", self.account, "--destination-user", self.cluster.user, "--work-directory", self.work_directory, "--connections", "4", *arguments]
+        if is_remote:
+            command = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs tmpfs "$0" && exec "$@"', self.root, *command]
         password = READER_PASSWORD if "reader" in arguments else self.cluster.password
         environment = {**os.environ, "SITEFS_SOURCE_PASSWORD": self.password, "SITEFS_DESTINATION_PASSWORD": password}
         return subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)

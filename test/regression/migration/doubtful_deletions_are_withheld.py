@@ -30,7 +30,9 @@ def run(cluster):
             check_equal([path for path in doubtful if not client.exists(path)], [], f"copies that the {run_name} run has deleted")
             check(not client.exists("used/deleted"), "a real deletion is applied")
             source.write_files({f"{directory}/{run_name}": b"new" for directory in ("emptied", "vetoed")})
-        check_equal(source.migrate("--confirm-deletions").exit_status, 0, "exit status with --confirm-deletions")
+        result = source.migrate("--confirm-deletions")
+        expected = (0, {}) if IS_CONTROL else (3, {"hidden": ["/links/disk", "/vetoed/a.mp4"]})
+        check_equal((result.exit_status, result.findings), expected, "result with --confirm-deletions")
         check_equal([path for path in doubtful if client.exists(path)], [], "copies that remain after it")
 
 

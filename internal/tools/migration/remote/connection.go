@@ -63,6 +63,10 @@ type Share struct {
 	signer *smbcrypto.Signer
 	cipher *smbcrypto.Cipher
 
+	requestsLeases bool
+	// brokenLeaseKey is that of the latest break.
+	brokenLeaseKey leaseKey
+
 	sendBuffer []byte
 }
 
@@ -250,6 +254,7 @@ func (s *Share) receiveReplies(messageIDs []uint64) ([]reply, error) {
 			received := reply{header, payload[:size]}
 			payload = payload[size:]
 			s.credits += int(header.Credits)
+			s.recordLeaseBreak(received)
 			index := slices.Index(messageIDs, header.MessageID)
 			if isInterim := header.Status == wire.StatusPending; isInterim || index < 0 || replies[index].message != nil {
 				continue

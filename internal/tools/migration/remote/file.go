@@ -34,6 +34,7 @@ type File struct {
 	share    *Share
 	id       wire.FileID
 	isClosed bool
+	leaseKey leaseKey
 }
 
 func newQueryInfo(file wire.FileID, infoType, class uint8, selector uint32) request {
@@ -54,6 +55,9 @@ func checkWritten(r reply, size int) error {
 
 // Read returns up to maxSize bytes at offset, and nothing at the end of the file. The caller owns the result.
 func (f *File) Read(offset, maxSize int64) ([]byte, error) {
+	if f.leaseKey != (leaseKey{}) && f.leaseKey == f.share.brokenLeaseKey {
+		return nil, ErrLeaseBroken
+	}
 	size := int(min(maxSize, int64(f.share.GetTransferLimit())))
 	data, err := f.share.callForOutput(newRequest(wire.CommandRead, 49, uint16(0), uint32(size), offset, f.id.Append(nil)).withData(nil).withReplyBytes(size))
 	if HasStatus(err, wire.StatusEndOfFile) {

@@ -34,6 +34,8 @@ type Endpoint struct {
 	// ClientGUID makes several connections one device. If it is zero, each gets a random one, without which Samba would
 	// serve them all by one process.
 	ClientGUID [16]byte
+	// RequestsLeases makes File.Read fail with ErrLeaseBroken once another client needs the file.
+	RequestsLeases bool
 }
 
 // negotiation is the result of NEGOTIATE.
@@ -52,6 +54,7 @@ func Connect(ctx context.Context, endpoint Endpoint) (*Share, error) {
 	if endpoint.ClientGUID == [16]byte{} {
 		rand.Read(endpoint.ClientGUID[:])
 	}
+	s.requestsLeases = endpoint.RequestsLeases
 	negotiated, err := s.negotiate(endpoint.ClientGUID)
 	if err == nil {
 		err = s.logOn(endpoint, negotiated)

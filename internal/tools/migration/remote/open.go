@@ -34,6 +34,8 @@ type OpenOptions struct {
 	IsDirectory bool
 	// Descriptor and ExtendedAttributes are encoded, and apply to a created file.
 	Descriptor, ExtendedAttributes []byte
+	// leaseKey is zero unless the open requests a lease.
+	leaseKey leaseKey
 }
 
 // newCreate takes a slash-separated path, which may end in :STREAM.
@@ -42,10 +44,10 @@ func newCreate(path string, options OpenOptions) request {
 	name := wire.AppendUTF16(nil, strings.ReplaceAll(path, "/", `\`))
 	nameSize := len(name)
 	contexts := fscc.Chain{Alignment: 8}
-	for index, data := range [][]byte{options.Descriptor, options.ExtendedAttributes} {
+	for index, data := range [][]byte{options.Descriptor, options.ExtendedAttributes, options.leaseKey.encodeRequest()} {
 		if len(data) > 0 {
 			contexts.BeginEntry()
-			contexts.Buffer = appendFields(contexts.Buffer, []uint16{16, 4, 0, 24}, uint32(len(data)), []byte([...]string{"SecD", "ExtA"}[index]), uint32(0), data)
+			contexts.Buffer = appendFields(contexts.Buffer, []uint16{16, 4, 0, 24}, uint32(len(data)), []byte([...]string{"SecD", "ExtA", "RqLs"}[index]), uint32(0), data)
 		}
 	}
 	createOptions, contextsOffset := uint32(backupIntent), 0
@@ -55,7 +57,11 @@ func newCreate(path string, options OpenOptions) request {
 	if name = wire.AppendPadding(name, 8); contexts.Count > 0 {
 		contextsOffset = nameOffset + len(name)
 	}
-	return newRequest(wire.CommandCreate, 57, uint16(0), uint32(impersonation), [16]byte{},
+	oplockLevel := uint8(0)
+	if options.leaseKey != (leaseKey{}) {
+		oplockLevel = oplockLevelLease
+	}
+	return newRequest(wire.CommandCreate, 57, uint8(0), oplockLevel, uint32(impersonation), [16]byte{},
 		[]uint32{options.Access | security.FileReadAttributes, 0, shareAll, uint32(cmp.Or(options.Disposition, OpenExisting)), createOptions},
 		[]uint16{nameOffset, uint16(nameSize)}, []uint32{uint32(contextsOffset), uint32(len(contexts.Buffer))}).withData(append(name, contexts.Buffer...))
 }
@@ -70,7 +76,7 @@ func (s *Share) openWith(path string, options OpenOptions, followers ...request)
 	if err != nil {
 		return nil, nil, err
 	}
-	return &File{share: s, id: wire.ParseFileID(body, 64), Info: parseOpenInfo(body)}, replies[1:], nil
+	return &File{share: s, id: wire.ParseFileID(body, 64), Info: parseOpenInfo(body), leaseKey: options.leaseKey}, replies[1:], nil
 }
 
 // Open opens or creates path, which is slash-separated and may end in :STREAM.
@@ -118,7 +124,7 @@ func (s *Share) OpenForReading(path string) (*File, Metadata, error) {
 		newQueryInfo(previousFile, infoSecurity, 0, descriptorParts), newQueryInfo(previousFile, infoFile, classInternal, 0),
 		newQueryInfo(previousFile, infoFile, classStream, 0), newQueryInfo(previousFile, infoFile, classFullEA, 0),
 	}
-	file, replies, err := s.openWith(path, OpenOptions{Access: security.FileGenericRead}, queries...)
+	file, replies, err := s.openWith(path, OpenOptions{Access: security.FileGenericRead, leaseKey: s.newLeaseKey()}, queries...)
 	if err != nil {
 		return nil, Metadata{}, err
 	}
