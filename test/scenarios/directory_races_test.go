@@ -183,7 +183,8 @@ func TestStalePackageSaveKeepsColleaguesEditInThePackage(t *testing.T) {
 		}
 		r.runScript("wait 40s")
 		style := r.chooseOption("swap", "recreate", "delete-rename", "keep-backup")
-		if r.chooseOption("stays", "stays", "travels") == "travels" {
+		isTravelling := r.chooseOption("stays", "stays", "travels") == "travels"
+		if isTravelling {
 			editor = r.gateways[2].getClient("editor@A")
 		}
 		for index := range 2 {
@@ -198,8 +199,9 @@ func TestStalePackageSaveKeepsColleaguesEditInThePackage(t *testing.T) {
 		tree := r.readSettledTree()
 		require.Equal(r.t, "editor 1", tree[packagePath+"/index.xml"])
 		hasCopy := slices.ContainsFunc(listPathsWithContent(tree, edit), isInPackage)
-		if _, isChanged := originalMembers[member]; isChanged {
-			require.True(r.t, hasCopy, "the changed member has no copy in the package: %v", tree)
+		// The requests of "recreate" are also those of a user who empties a directory. Load records reach another site later.
+		if _, isChanged := originalMembers[member]; isChanged || style != "recreate" && !isTravelling {
+			require.True(r.t, hasCopy, "the member has no copy in the package: %v", tree)
 		} else {
 			require.True(r.t, hasCopy || slices.Contains(r.listNotices(), path.Base(member)), "the added member has no copy or notice: %v", tree)
 		}

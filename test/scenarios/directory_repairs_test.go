@@ -106,3 +106,34 @@ func requirePathLeadsToHandle(t *testing.T, user client, name string) {
 	require.Equal(t, expected.FileID, actual.FileID, "%s has the path %s", name, handle.Path())
 	require.NoError(t, handle.Close(t.Context()))
 }
+
+func TestTreeMovedOntoPathOfSuccessorStaysWhole(t *testing.T) {
+	runDirectoryRaces(t, func(r *directoryRace) {
+		saver, mover := r.gateways[0].getClient("saver"), r.gateways[1].getClient("user")
+		r.runScript("A mkdir " + packagePath + "; A write " + packagePath + "/index.xml old; B mkdir survey; B write survey/layer.bin survey; sync")
+		r.readTree(saver, "")
+		partitionedSite := r.chooseOption("A", "B")
+		r.runScript(partitionedSite + " partition")
+		require.NoError(r.t, mover.rename("survey", packagePath+"/data"))
+		r.savePackage(saver, "swap", originalMembers)
+		r.runScript("wait " + r.chooseOption("10s", "1m") + "; " + r.chooseOption("wait 1s", "A crash") + "; " + partitionedSite + " heal")
+
+		tree := r.readSettledTree()
+		paths := listPathsWithContent(tree, "survey")
+		require.True(r.t, len(paths) == 1 && strings.HasSuffix(paths[0], "/data/layer.bin"), "the moved file has lost its name: %v", tree)
+		require.Equal(r.t, "layer 0", tree[packagePath+"/data/layer.bin"])
+		r.runScript("reports => VOID_MOVE")
+	})
+}
+
+func TestRacingMoveRestoresEmptyDirectoriesAndIsReported(t *testing.T) {
+	runDirectoryRaces(t, func(r *directoryRace) {
+		deleter := r.gateways[1].getClient("user")
+		r.runScript("A mkdir p; A mkdir p/a; A mkdir p/a/b; A mkdir p/c; A mkdir p/earlier; share p/c/f v1; B delete p/earlier; sync")
+		partitionedSite := r.chooseOption("A", "B")
+		r.runScript(partitionedSite + " partition; A rename p kept")
+		r.removeTree(deleter, "p")
+		r.runScript("wait " + r.chooseOption("1s", "1m") + "; " + partitionedSite + " heal; sync; wait 10s")
+		r.runScript("tree => kept/a/b/, kept/c/f=v1; reports => VOID_MOVE")
+	})
+}

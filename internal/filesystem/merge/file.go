@@ -41,9 +41,10 @@ func (s State) editsData(base State) bool {
 	return !hasBaseData && !slices.Contains(s.UneditedDataIDs, base.DataID)
 }
 
-// cancelsRename reports whether s keeps base at its name, which other has renamed away.
+// cancelsRename reports whether s keeps base at its name, which other has renamed away, or has deleted as the duplicate
+// of the renamed file.
 func (s State) cancelsRename(base, other State) bool {
-	return s.KeepsRenameSource && s.DataID == base.DataID && other.IsRenamed && !other.editsData(base)
+	return s.KeepsRenameSource && s.DataID == base.DataID && other.IsDeleted && !other.editsData(base)
 }
 
 // cancelsRemoval reports whether s keeps base at its name, which other has deleted or renamed. The administrator who

@@ -72,6 +72,8 @@ func (v *Volume) restrictOldPath(view *replica.View, client Client, target *loca
 		}
 	case target.followsLookup && mayChange && namespace.IsLive(target.shown.Version) && !v.mayReplaceAfterLookup(client, target):
 		return ErrPathNotFound
+	case target.followsLookup && (options.Create || options.IsForCreate) && !target.shown.IsLive() && !v.mayCreateAfterLookup(view, client, target):
+		return ErrPathNotFound
 	case options.Directory && !target.shown.IsLive() && (namespace.IsTemporary(target.key.Name) || isTemporaryDirectoryName(view, target.key)):
 	case options.Directory, target.shown.Directory != nil && len(target.usedAliases) > 0:
 		if isEditor, err := hasUsedOldPath(view, client, target); !isEditor { // A save may make a directory for its backup.

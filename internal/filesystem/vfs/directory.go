@@ -177,6 +177,9 @@ func (h *directoryHandle) Rename(ctx context.Context, newPath string, _ bool) er
 		if !isOwnName && (target.shown.IsLive() || v.findFile(target.key).reservesName()) {
 			return ErrExists
 		}
+		if err := t.refuseMergedDirectory(h.client, directory); err != nil {
+			return err
+		}
 		t.removeAlias(target.key)
 		t.admitClient(h.client, target.usedAliases)
 		t.volume.config.Pins.RecordDirectoryMove(t.Transaction, directory.ParentId, target.key.DirectoryID)
@@ -206,6 +209,9 @@ func (h *directoryHandle) Rename(ctx context.Context, newPath string, _ bool) er
 func (h *directoryHandle) Remove(ctx context.Context) error {
 	if h.getStream() != "" {
 		return h.removeStream(ctx)
+	}
+	if err := h.volume.protectDeletedCopies(h.client, h.opened.Id); err != nil {
+		return err
 	}
 	return h.updateDurably(ctx, func(t *transaction, directory *record.Directory) error {
 		if directory.Id == namespace.RootID {

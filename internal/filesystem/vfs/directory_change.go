@@ -19,7 +19,7 @@ import (
 // The feed applies a directory's rename or removal whatever other sites have done meanwhile. Only the gateway whose client asked
 // for it knows what that client had seen. So it records each such change, and repairs two races:
 //   - Another site has saved a file in a directory that a package's save has replaced. It becomes a conflict copy in the successor.
-//   - Another site has moved a directory that the client has deleted by its earlier path. Its files come back.
+//   - Another site has moved a directory that the client has deleted by its earlier path. Its files and subdirectories come back.
 
 // directoryCheckDelay is the time before each attempt at a repair.
 const directoryCheckDelay = 200 * time.Millisecond
@@ -186,6 +186,9 @@ func (v *Volume) scheduleDirectoryChecks(events []replica.Event) {
 				v.restoreAfterVoidSwap(event.OldDirectory)
 				v.scheduleDirectoryCheck(event)
 			}
+			if event.Kind == replica.EventDirectory && event.OldDirectory != nil && event.Directory != nil && event.OldDirectory.LastMoveId != event.Directory.LastMoveId {
+				v.reportInterruptedTreeDelete(event)
+			}
 		case replica.EventMerge: // A new directory has taken the place of a removed one.
 			v.forgetDirectoryChange(event.Directory.Id)
 		case replica.EventRescan:
@@ -307,7 +310,7 @@ func (t *transaction) reportRevival(change *record.DirectoryChange, directory *r
 }
 
 // evacuateDirectory moves the files beneath directoryID to the successor of rootID, which has change, and removes it again.
-// It leaves whole each directory whose path the successor lacks, or has with another DACL. Its ancestors are then not removed.
+// It leaves whole each directory that is new there, or whose path the successor lacks or has with another DACL. Its ancestors are then not removed.
 func (v *Volume) evacuateDirectory(change *record.DirectoryChange, rootID, directoryID uint64) (isRemoved bool, err error) {
 	client := decodeClient(change.Client)
 	err = v.read(func(view *replica.View) error {
@@ -325,6 +328,10 @@ func (v *Volume) evacuateDirectory(change *record.DirectoryChange, rootID, direc
 	}
 	err = v.visitChildren(directoryID, func(child replica.Node) error {
 		if child.Directory != nil {
+			if wasRemoved, err := v.wasRemovedBy(client, child.Directory); !wasRemoved { // Another site has made it, or has moved it here.
+				isRemoved = false
+				return err
+			}
 			isChildRemoved, err := v.evacuateDirectory(change, rootID, child.Directory.Id)
 			isRemoved = isRemoved && isChildRemoved
 			return err
@@ -351,6 +358,16 @@ func (v *Volume) evacuateDirectory(change *record.DirectoryChange, rootID, direc
 		t.emit(Event{Kind: EventRemoved, Path: getDirectoryPath(t.View, directory), IsDirectory: true})
 		return t.RemoveDirectory(directoryID, client.User)
 	})
+}
+
+// wasRemovedBy reports whether client has taken directory from the name under which it has come back.
+func (v *Volume) wasRemovedBy(client Client, directory *record.Directory) (wasRemoved bool, err error) {
+	err = v.read(func(view *replica.View) error {
+		vacated, err := getRecord[record.VacatedName](view, makeVacatedKey(getRequestedKey(directory), client))
+		wasRemoved = vacated.GetDirectoryId() == directory.Id
+		return err
+	})
+	return wasRemoved, err
 }
 
 // evacuateFile leaves a file that is open. client has replaced its directory.
@@ -442,13 +459,14 @@ func (v *Volume) checkBackupArrival(event replica.Event, isInKeptTree map[uint64
 		}
 		member, memberErr := found.lookUpMember(t.View, version.Name)
 		carried, err := t.prepareCarriedVersion(directoryID, shown.Version)
-		if err = errors.Join(err, memberErr); err != nil {
+		backup, backupErr := t.GetRemovedDirectory(found.formerRootID)
+		if err = errors.Join(err, memberErr, backupErr); err != nil {
 			return err
 		}
 		// Users also edit a directory that was kept on purpose, and later changes of its access rights would not reach a copy.
-		// So only a file that a package still has gets one.
+		// So only a save that was meant for the former path, of a file that a package still has, gets one.
 		isPackageMember := member != nil && path.Ext(change.FormerName) != ""
-		mayBeDeliberate := !isPackageMember || time.Duration(version.SaveTime-change.MoveTime) > maxReplacementDelay
+		mayBeDeliberate := !isPackageMember || t.IsSavedAfterMove(version.SaveId, backup) || time.Duration(version.SaveTime-change.MoveTime) > maxReplacementDelay
 		return t.applyInSuccessor(decideCollision(carried, mayBeDeliberate), found, replacement{client: decodeClient(change.Client), directoryID: directoryID, version: carried})
 	})
 }
@@ -480,8 +498,8 @@ func (v *Volume) restoreAfterVoidSwap(before *record.Directory) {
 	}
 }
 
-// visitDeletedTree calls visit, with no lock held, for each file beneath directoryID that client has deleted since startTime.
-func (v *Volume) visitDeletedTree(client Client, directoryID uint64, startTime int64, visit func(key namespace.Key, tombstone replica.Node) error) error {
+// visitDeletedFiles calls visit, with no lock held, for each file in directoryID that client has deleted since startTime.
+func (v *Volume) visitDeletedFiles(client Client, directoryID uint64, startTime int64, visit func(key namespace.Key, tombstone replica.Node) error) error {
 	for afterName, isFirstPage := "", true; isFirstPage || afterName != ""; isFirstPage = false {
 		var deleted []replica.Node
 		err := v.read(func(view *replica.View) (err error) {
@@ -497,8 +515,24 @@ func (v *Volume) visitDeletedTree(client Client, directoryID uint64, startTime i
 			return err
 		}
 	}
-	var childIDs []uint64
-	err := v.read(func(view *replica.View) error {
+	return nil
+}
+
+// visitDeletedTree is visitDeletedFiles for directoryID and its descendants.
+func (v *Volume) visitDeletedTree(client Client, directoryID uint64, startTime int64, visit func(key namespace.Key, tombstone replica.Node) error) error {
+	if err := v.visitDeletedFiles(client, directoryID, startTime, visit); err != nil {
+		return err
+	}
+	childIDs, err := v.listFormerChildIDs(directoryID, startTime)
+	for _, id := range childIDs {
+		err = errors.Join(err, v.visitDeletedTree(client, id, startTime, visit))
+	}
+	return err
+}
+
+// listFormerChildIDs returns the subdirectories of directoryID, and those that clients have removed from it since startTime.
+func (v *Volume) listFormerChildIDs(directoryID uint64, startTime int64) (childIDs []uint64, err error) {
+	err = v.read(func(view *replica.View) error {
 		return scanRecords(view, makeLocalKey(vacatedTable, directoryID), func(_ []byte, vacated *record.VacatedName) {
 			child, _ := view.GetRemovedDirectory(vacated.DirectoryId)
 			if vacated.Time >= startTime && child.ParentId == directoryID && !slices.Contains(childIDs, child.Id) {
@@ -512,16 +546,25 @@ func (v *Volume) visitDeletedTree(client Client, directoryID uint64, startTime i
 		}
 		return nil
 	}))
-	for _, id := range childIDs {
-		err = errors.Join(err, v.visitDeletedTree(client, id, startTime, visit))
-	}
-	return err
+	return childIDs, err
 }
 
 // restoreDeletedTree undoes the deletes beneath directoryID that client has made since startTime, except those that the
 // feed had at moverPosition: the site that has moved the directory had seen these.
 func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime int64, moverPosition uint64) error {
-	return v.visitDeletedTree(client, directoryID, startTime, func(key namespace.Key, tombstone replica.Node) error {
+	isReported := false
+	report := func(t *transaction) error {
+		directory, err := t.GetRemovedDirectory(directoryID)
+		if err == nil && !isReported {
+			t.onCommit(func() { isReported = true })
+			t.Report(&record.Report{
+				Id: directory.LastMoveId, Kind: record.Report_KIND_VOID_MOVE, User: client.User, DirectoryId: directory.ParentId, Name: directory.Name,
+				Detail: "directory was deleted while another site moved it, so it has come back under this name with what was deleted in it",
+			})
+		}
+		return err
+	}
+	err := v.visitDeletedTree(client, directoryID, startTime, func(key namespace.Key, tombstone replica.Node) error {
 		return v.update(func(t *transaction) error {
 			shown, err := t.Lookup(key)
 			if err != nil || shown.Version.GetSaveId() != tombstone.Version.SaveId || namespace.IsDisposable(key.Name, shown.Version.Replaced) {
@@ -535,9 +578,30 @@ func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime
 			}
 			restored := namespace.CopyVersion(shown.Version.Replaced)
 			restored.Author, restored.DataId, restored.SaveId, restored.SaveTime = namespace.GetAuthor(restored), namespace.GetDataID(restored), 0, 0
-			return t.restoreDeleted(&record.Draft{DirectoryId: key.DirectoryID, Version: restored})
+			return errors.Join(t.restoreDeleted(&record.Draft{DirectoryId: key.DirectoryID, Version: restored}), report(t))
 		})
 	})
+	var restoreDirectory func(id uint64) error
+	restoreDirectory = func(id uint64) error {
+		childIDs, err := v.listFormerChildIDs(id, startTime)
+		for _, childID := range childIDs {
+			err = errors.Join(err, restoreDirectory(childID))
+		}
+		return errors.Join(err, v.update(func(t *transaction) error {
+			change, err := getDirectoryChange(t.View, id)
+			live, lookupErr := t.GetDirectory(id)
+			isOwnRemoval := change.GetIsRemoved() && change.Time >= startTime && matchesClient(change.Client, client)
+			if err = errors.Join(err, lookupErr); err != nil || live != nil || !isOwnRemoval || t.WasRemovedAt(id, moverPosition) {
+				return err
+			}
+			t.ReviveDirectory(id, client.User)
+			return report(t)
+		}))
+	}
+	if err != nil {
+		return err
+	}
+	return restoreDirectory(directoryID)
 }
 
 // findLiveSuccessor returns directoryID or, if a package's save has replaced and removed that, the directory that has its path.

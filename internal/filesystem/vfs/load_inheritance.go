@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
@@ -104,18 +102,13 @@ func (v *Volume) applyFormerPathRecord(view *replica.View, key namespace.Key, cl
 	if former == nil || former.IsRenamedAside { // A save that has swapped the directories was judged.
 		return newOwnCandidate(own), err
 	}
-	if isSuccessor := isWrittenBy(version, client) && own.Time >= former.Time; !isSuccessor {
-		former.LineId, former.UnloadedDataId = 0, version.SaveId
-		return conflict.Candidate{Record: former, IsSameDevice: true, IsSameSite: true}, nil
-	}
 	vacated, err := listVacatedDirectories(view, client, key.DirectoryID)
 	isOwnSwap := func(name *record.VacatedName) bool { return bytes.Equal(name.ClientGuid, client.GUID[:]) }
-	if !slices.ContainsFunc(vacated, isOwnSwap) {
-		own = proto.CloneOf(own)
-		setPrevious(own, former)
-		own.LineId, own.UnloadedDataId = 0, version.SaveId
+	if isWrittenBy(version, client) && own.Time >= former.Time && slices.ContainsFunc(vacated, isOwnSwap) {
+		return newOwnCandidate(own), err
 	}
-	return newOwnCandidate(own), err
+	former.LineId, former.UnloadedDataId = 0, version.SaveId
+	return conflict.Candidate{Record: former, IsSameDevice: true, IsSameSite: true}, err
 }
 
 // findFormerPathRecord returns the record of the other file for applyFormerPathRecord, or nil.

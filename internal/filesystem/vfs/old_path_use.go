@@ -3,6 +3,7 @@ package vfs
 import (
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"sitefs/internal/filesystem/namespace"
@@ -13,7 +14,7 @@ import (
 
 // A program asks whether a directory exists before it makes one, and Linux and macOS ask the same before each save in it. So an
 // old name exists only for a client that still has a file open that it had open at the rename. A client that has been told
-// that a directory exists may take it for a new one, so it can replace no other file there, and that one with a notice.
+// that a directory exists may take it for a new one, so it can create or replace only the files of a save of that one, which gets a notice.
 
 // maxAliasOpenFileCount bounds DirectoryAlias.OpenFiles for each client.
 const maxAliasOpenFileCount = 256
@@ -28,15 +29,32 @@ type lookupKey struct {
 type oldPathLookups struct {
 	mu          sync.Mutex
 	renameTimes map[lookupKey]int64
+	// isDenied marks those of them whose last lookup has found nothing.
+	isDenied map[lookupKey]bool
 }
 
 func (l *oldPathLookups) addLookup(client Client, directoryID uint64, renameTime int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.renameTimes == nil {
-		l.renameTimes = map[lookupKey]int64{}
+		l.renameTimes, l.isDenied = map[lookupKey]int64{}, map[lookupKey]bool{}
 	}
 	l.renameTimes[lookupKey{directoryID, client.User, client.GUID}] = renameTime
+	delete(l.isDenied, lookupKey{directoryID, client.User, client.GUID})
+}
+
+func (l *oldPathLookups) addDenial(client Client, directoryID uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if key := (lookupKey{directoryID, client.User, client.GUID}); l.renameTimes[key] != 0 {
+		l.isDenied[key] = true
+	}
+}
+
+func (l *oldPathLookups) hasDenial(client Client, directoryID uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.isDenied[lookupKey{directoryID, client.User, client.GUID}]
 }
 
 func (l *oldPathLookups) hasLookup(client Client, directoryID uint64, renameTime int64) bool {
@@ -55,6 +73,7 @@ func (l *oldPathLookups) removeEnded(aliases map[namespace.Key]*record.Directory
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	maps.DeleteFunc(l.renameTimes, func(_ lookupKey, renameTime int64) bool { return !isCurrent[renameTime] })
+	maps.DeleteFunc(l.isDenied, func(key lookupKey, _ bool) bool { return l.renameTimes[key] == 0 })
 }
 
 // listAliasOpenFiles returns the files beneath alias that client had open at the rename.
@@ -80,6 +99,7 @@ func (v *Volume) hasHandle(client Client, key namespace.Key) bool {
 func (v *Volume) answerLookup(client Client, target *location) {
 	isOpen := func(key namespace.Key) bool { return v.hasHandle(client, key) }
 	if target.isAlias && !slices.ContainsFunc(listAliasOpenFiles(target.alias, client), isOpen) {
+		v.oldPathLookups.addDenial(client, target.shown.Directory.Id)
 		target.shown.Directory = nil
 		return
 	}
@@ -95,9 +115,22 @@ func (v *Volume) mayReplaceAfterLookup(client Client, target *location) bool {
 	return v.isChangedSinceRename(client, target) || namespace.IsDisposable(target.key.Name, version) || slices.ContainsFunc(listAliasOpenFiles(target.alias, client), isDocumentOrBackup)
 }
 
+// mayCreateAfterLookup reports whether the free name at target can belong to a save that client had begun under the old path.
+func (v *Volume) mayCreateAfterLookup(view *replica.View, client Client, target *location) bool {
+	isNamedAfter := func(document namespace.Key) bool {
+		return document.DirectoryID == target.key.DirectoryID && strings.Contains(target.key.Name, document.Name) || savestep.IsBackupRename(document, target.key)
+	}
+	if v.oldPathLookups.hasDenial(client, target.alias.DirectoryId) { // A program that needed a new directory would have made one.
+		return true
+	}
+	isAuxiliary := namespace.IsEphemeral(target.key.Name) || savestep.IsTemporaryLocation(view, target.key) || isTemporaryDirectoryName(view, target.key)
+	return isAuxiliary || v.isChangedSinceRename(client, target) || v.findFile(target.key).reservesName() ||
+		slices.ContainsFunc(listAliasOpenFiles(target.alias, client), isNamedAfter)
+}
+
 func (v *Volume) isChangedSinceRename(client Client, target *location) bool {
 	version := target.shown.Version
-	return version.User == client.User && version.Site == v.config.Replica.Site() && version.SaveTime > target.alias.RenameTime
+	return version.GetUser() == client.User && version.GetSite() == v.config.Replica.Site() && version.SaveTime > target.alias.RenameTime
 }
 
 // isDocumentOfRename reports whether target is a file that client had open at the rename, and has not changed since.

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -96,6 +97,28 @@ func (v *Volume) hasUsedEarlierDirectory(view *replica.View, client Client, dire
 	return false, nil
 }
 
+// hasOnlyEarlierRecords reports whether the device has used files in directoryIDs, but none since saveTime. It reads at most
+// maxIndexedEntryCount records of each directory.
+func hasOnlyEarlierRecords(view *replica.View, client Client, saveTime int64, directoryIDs ...uint64) (bool, error) {
+	var lastTime int64
+	device := makeDeviceSuffix(client)
+	for _, id := range slices.Compact(directoryIDs) {
+		visitedCount := 0
+		err := view.ScanLocal(makeLocalKey(loadTable, id), func(localKey, encoded []byte) bool {
+			if bytes.Contains(localKey, device) {
+				loaded, _ := decodeRecord[record.LoadRecord](localKey, encoded) // The save of that file reports a damaged record.
+				lastTime = max(lastTime, loaded.GetTime())
+			}
+			visitedCount++
+			return lastTime < saveTime && visitedCount < maxIndexedEntryCount
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	return lastTime != 0 && lastTime < saveTime, nil
+}
+
 // replacedMember is a file that client deletes with a directory that has a successor.
 type replacedMember struct {
 	client Client
@@ -126,17 +149,17 @@ func (t *transaction) protectReplacedMember(client Client, key namespace.Key, sh
 	if own, err := v.getOwnRecord(t.View, key, client); err != nil || own.GetReplacedAt() != nil { // judgeFormerFile has deferred its verdict.
 		return false, err
 	}
-	if isSingleFile, err := t.deletesSingleFile(client, key, shown.Version, found, change); isSingleFile || err != nil {
+	if isSingleFile, err := t.deletesSingleFile(client, key, shown, found, change); isSingleFile || err != nil {
 		return false, err
 	}
 	isKept := v.getAge(change.MoveTime) > maxReplacementDelay && !shown.ArrivedRecently
 	return true, t.judgeMember(replacedMember{client: client, key: key, shown: shown, successor: found, mayBeDeliberate: isKept, isComplete: change.IsSwapped})
 }
 
-// deletesSingleFile reports whether client, by deleting version at key, resolves a conflict or saves a file in a directory that
+// deletesSingleFile reports whether client, by deleting shown at key, resolves a conflict or saves a file in a directory that
 // it has kept under another name. change is the rename of that directory.
-func (t *transaction) deletesSingleFile(client Client, key namespace.Key, version *record.Version, found *successor, change *record.DirectoryChange) (bool, error) {
-	v := t.volume
+func (t *transaction) deletesSingleFile(client Client, key namespace.Key, shown replica.Node, found *successor, change *record.DirectoryChange) (bool, error) {
+	v, version := t.volume, shown.Version
 	isBackup, err := hasBackupName(t.View, found.formerRootID, getFormerKey(change))
 	if err != nil || isBackup && path.Ext(change.FormerName) != "" || change.IsSwapped && v.getAge(change.MoveTime) <= savestep.SlowStepTimeout {
 		return false, err
@@ -146,7 +169,39 @@ func (t *transaction) deletesSingleFile(client Client, key namespace.Key, versio
 	}
 	own, err := v.findOwnRecord(t.View, key, client, version)
 	wasReadAfterMove := own.state.HasVersion() && own.Record.GetTime() > change.MoveTime
-	return version.ConflictOf != "" && wasReadAfterMove, err
+	return version.ConflictOf != "" && (wasReadAfterMove || !shown.ArrivedRecently), err // protectDeletedCopies judges an unread one.
+}
+
+// protectDeletedCopies runs before client removes the directory with directoryID. If that has been replaced, its conflict copies
+// were deleted with it, and not one by one as deletesSingleFile has presumed.
+func (v *Volume) protectDeletedCopies(client Client, directoryID uint64) error {
+	var change *record.DirectoryChange
+	isOwnMove := func(change *record.DirectoryChange) bool { return change.Client.GetUser() == client.User }
+	err := v.read(func(view *replica.View) (err error) {
+		_, change, err = findReplacedAncestor(view, directoryID, isOwnMove)
+		return err
+	})
+	if change == nil {
+		return err
+	}
+	return v.visitDeletedFiles(client, directoryID, change.MoveTime, func(key namespace.Key, tombstone replica.Node) error {
+		if tombstone.Version.Replaced.ConflictOf == "" {
+			return nil
+		}
+		return v.update(func(t *transaction) error {
+			found, _, err := findReplacedAncestor(t.View, directoryID, isOwnMove)
+			shown, lookupErr := t.Lookup(key)
+			if err = errors.Join(err, lookupErr); err != nil || found == nil || shown.Version.GetSaveId() != tombstone.Version.SaveId {
+				return err
+			}
+			own, err := v.findOwnRecord(t.View, key, client, shown.Version.Replaced)
+			if err != nil || own.state.HasVersion() && own.Record.GetTime() > change.MoveTime {
+				return err
+			}
+			mayBeDeliberate := v.getAge(change.MoveTime) > maxReplacementDelay || v.getAge(shown.Version.SaveTime) > savestep.SlowStepTimeout
+			return t.judgeMember(replacedMember{client: client, key: key, shown: shown, successor: found, mayBeDeliberate: mayBeDeliberate, isComplete: change.IsSwapped})
+		})
+	})
 }
 
 // protectBackupTree runs after client has renamed the directory with directoryID. If that ends a package's save that keeps the earlier
@@ -256,6 +311,9 @@ func (t *transaction) judgeMember(deleted replacedMember) error {
 		return err
 	}
 	isEarlierUsed, useErr := v.hasUsedEarlierDirectory(t.View, client, deleted.key.DirectoryID, found)
+	if isPackage := path.Ext(found.names[len(found.names)-1]) != ""; isPackage && deleted.isComplete && !isEarlierUsed && useErr == nil {
+		isEarlierUsed, useErr = hasOnlyEarlierRecords(t.View, client, version.SaveTime, found.formerRootID, deleted.key.DirectoryID)
+	}
 	carried, err := t.prepareCarriedVersion(deleted.key.DirectoryID, version)
 	if err = errors.Join(err, useErr, t.RequireScope(found.id)); err != nil {
 		return err
@@ -357,6 +415,20 @@ func (t *transaction) followReplacedDirectory(draft *record.Draft) (*record.Draf
 		}
 	}
 	return draft, nil
+}
+
+// markSaveByFormerPath lowers the SeenSequence of saved, which is staged at key, if the file was open when another site moved its
+// directory aside. That site then treats it as a save that has raced the move.
+func (t *transaction) markSaveByFormerPath(key namespace.Key, saved *record.Version) {
+	for _, file := range t.volume.listFiles(key) {
+		for _, former := range file.formerPaths {
+			directory, _ := t.GetDirectory(former.directoryID) // After an error, the save gets only a notice.
+			if isBackup, _ := hasBackupName(t.View, former.directoryID, former.key); isBackup && directory != nil {
+				moveSequence, _ := t.FindMoveSequence(directory)
+				saved.SeenSequence = min(saved.SeenSequence, max(moveSequence, 2)-1) // The value 0 means unknown.
+			}
+		}
+	}
 }
 
 // hasSameAccess reports whether member, in memberDirectoryID, is writable and has the DACL of both saved and the last version at key.

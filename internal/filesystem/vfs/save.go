@@ -152,6 +152,7 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 	base, err = t.overwrite(save, func() (*record.Version, error) {
 		saved, err := t.SaveEdit(key.DirectoryID, merged, opened, t.NewAuthor(save.client.User, save.client.GUID))
 		t.RecordDraftOrigin(saved, draft, t.isRecovery)
+		t.markSaveByFormerPath(key, saved)
 		return saved, err
 	})
 	if merged != version {

@@ -77,12 +77,20 @@ func (v *Volume) findExchangedName(view *replica.View, client Client, target chi
 // findOwnTemporaryCopy returns the conflict copy of the file that client has put at a temporary name within maxAge, or nil.
 // Documents have such names too, so it returns nil if both sites edited one file.
 func (v *Volume) findOwnTemporaryCopy(view *replica.View, client Client, temporary child, maxAge time.Duration) (*child, error) {
+	if !namespace.IsSharedTemporary(temporary.key.Name) {
+		return nil, nil
+	}
+	return v.findOwnCreateCopy(view, client, temporary, maxAge)
+}
+
+// findOwnCreateCopy is findOwnTemporaryCopy for any name.
+func (v *Volume) findOwnCreateCopy(view *replica.View, client Client, temporary child, maxAge time.Duration) (*child, error) {
 	shown, site := temporary.shown.Version, v.config.Replica.Site()
 	other := namespace.GetLastLive(shown)
 	// The later save keeps the name, so the copy is at least as old as shown.
 	// If it was renamed before its put, its tombstone has replaced this site's file.
 	hidesWinner := other != nil && other.Site == site && shown.IsTombstone && shown.Site != site
-	if other == nil || other.Site == site && !hidesWinner || v.getAge(shown.SaveTime) > maxAge || !namespace.IsSharedTemporary(temporary.key.Name) {
+	if other == nil || other.Site == site && !hidesWinner || v.getAge(shown.SaveTime) > maxAge {
 		return nil, nil
 	}
 	state, err := getNameState(view, temporary.key)
@@ -139,7 +147,11 @@ func (t *transaction) refuseOtherTemporaryFile(h *fileHandle, key namespace.Key,
 	if h.isExchangedRemoteFile || key != h.openedKey || isWrittenBy(shown.Version, h.client) {
 		return nil
 	}
-	copied, err := t.volume.findOwnTemporaryCopy(t.View, h.client, child{key: key, name: shown.Version.Name, shown: shown}, recordLifetime)
+	file := child{key: key, name: shown.Version.Name, shown: shown}
+	if !namespace.IsTemporary(key.Name) {
+		return t.refuseDisplacingFile(h.client, file)
+	}
+	copied, err := t.volume.findOwnTemporaryCopy(t.View, h.client, file, recordLifetime)
 	if copied != nil {
 		return fmt.Errorf("rename %q, which is another site's, while this client's file is %q: %w", shown.Version.Name, copied.storedName, ErrNotFound)
 	}

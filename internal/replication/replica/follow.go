@@ -28,6 +28,7 @@ func (r *Replica) ApplyBatches(ctx context.Context, batches []*record.Batch, las
 	if err != nil {
 		return err
 	}
+	r.sequences.addBatches(batches)
 	r.lockAll()
 	defer r.unlockAll()
 	r.moverPositions = collectMoverPositions(batches)
@@ -45,6 +46,7 @@ func (r *Replica) LoadSnapshot(ctx context.Context) error {
 	defer r.unlockAll()
 	previousPosition := r.Position()
 	update.Publish()
+	r.loadedPosition = r.Position()
 	if err := r.refreshEarlyOutcomes(); err != nil {
 		return err
 	}

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/platform"
 	"sitefs/internal/storage/record"
 )
 
@@ -105,4 +107,15 @@ func (v *View) HasLeftName(directory *record.Directory, startTime int64) (bool, 
 	return slices.ContainsFunc(locations, func(location *record.FormerLocation) bool {
 		return location.DirectoryId == directory.Id && location.StartTime >= startTime
 	}), err
+}
+
+// ReviveDirectory brings back the removed directory id, with its ancestors. The feed does that only for a new entry, so this
+// makes a subdirectory and removes it again.
+func (t *Transaction) ReviveDirectory(id uint64, user string) {
+	childID := platform.NewID(t.replica.config.Runtime)
+	t.stageOperation(&record.DirectoryOperation{
+		Kind: record.DirectoryOperation_KIND_MAKE, DirectoryId: childID, ParentId: id, Name: fmt.Sprintf(".%016x.tmp", childID),
+		Metadata: &record.Metadata{FileId: childID}, User: user, NeverMerge: true,
+	}, getLastID(t.replica.pending.operations[id]))
+	t.stageOperation(&record.DirectoryOperation{Kind: record.DirectoryOperation_KIND_REMOVE, DirectoryId: childID, User: user}, getLastID(t.changes))
 }

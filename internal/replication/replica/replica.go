@@ -105,6 +105,9 @@ type Replica struct {
 	saveSteps       savestep.Tracker
 	// accessChangeStamps holds, by document ID, the security stamp of the last change of a DACL at this site.
 	accessChangeStamps kv.Cache[uint64, int64]
+	sequences          *recentSequences
+	// loadedPosition is the feed position that the index had at the start, or from its last snapshot. A change needs all locks.
+	loadedPosition uint64
 }
 
 // lockAll excludes both writers and readers.
@@ -129,6 +132,8 @@ func Open(config Config) (*Replica, error) {
 		local:              newLocalState(config.State, config.IsIrreplaceable),
 		locatedVersions:    kv.Cache[*record.Entry, *record.Version]{MaxBytes: 4 << 20},
 		accessChangeStamps: kv.Cache[uint64, int64]{MaxBytes: 1 << 20},
+		sequences:          newRecentSequences(),
+		loadedPosition:     config.Index.Position(),
 		mergedDirectories:  map[uint64]uint64{},
 		directoryHolds:     map[uint64]int{},
 		undeliveredMoves:   map[namespace.Key]*record.Directory{},

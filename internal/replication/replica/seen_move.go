@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"sitefs/internal/storage/kv"
+	"sitefs/internal/storage/record"
+)
+
+// The index keeps neither the feed sequence of a directory operation nor the position that a save's gateway had reached. This file keeps the
+// recent ones in memory, to tell a save that has raced a directory's move from one that has followed it.
+
+const sequenceSizeBytes = 64
+
+type recentSequences struct {
+	// seenBySaveID holds Version.seen_sequence, moveByOperationID the sequence of the first batch with each move, and
+	// removalByDirectoryID that of the last batch with a removal of each directory.
+	seenBySaveID, moveByOperationID, removalByDirectoryID kv.Cache[uint64, uint64]
+}
+
+func newRecentSequences() *recentSequences {
+	s := &recentSequences{}
+	s.seenBySaveID.MaxBytes, s.moveByOperationID.MaxBytes, s.removalByDirectoryID.MaxBytes = 1<<20, 1<<20, 1<<20
+	return s
+}
+
+func (s *recentSequences) addBatches(batches []*record.Batch) {
+	for _, batch := range batches {
+		for _, submission := range batch.Submissions {
+			for _, item := range submission.Records {
+				if version := item.GetOutcome().GetVersion(); version.GetSeenSequence() != 0 {
+					s.seenBySaveID.Set(version.SaveId, version.SeenSequence, sequenceSizeBytes)
+				}
+				if operation := item.GetDirectoryOperation(); operation.GetKind() == record.DirectoryOperation_KIND_REMOVE {
+					s.removalByDirectoryID.Set(operation.DirectoryId, batch.Sequence, sequenceSizeBytes)
+				} else if operation.GetKind() == record.DirectoryOperation_KIND_MOVE {
+					if _, isRepeated := s.moveByOperationID.Get(operation.OperationId); !isRepeated {
+						s.moveByOperationID.Set(operation.OperationId, batch.Sequence, sequenceSizeBytes)
+					}
+				}
+			}
+		}
+	}
+}
+
+// FindMoveSequence returns the feed sequence of the last move of directory, if this process has applied that.
+func (v *View) FindMoveSequence(directory *record.Directory) (sequence uint64, isKnown bool) {
+	return v.replica.sequences.moveByOperationID.Get(directory.GetLastMoveId())
+}
+
+// IsSavedAfterMove reports whether the site of the save with saveID is known to have shown the last move of directory by then.
+func (v *View) IsSavedAfterMove(saveID uint64, directory *record.Directory) bool {
+	r := v.replica
+	moveSequence, isKnown := v.FindMoveSequence(directory)
+	if !isKnown {
+		if stored, _ := r.config.Index.GetDirectory(directory.Id); stored.GetLastMoveId() != directory.LastMoveId {
+			return false
+		}
+		moveSequence = r.loadedPosition
+	}
+	seenSequence, _ := r.sequences.seenBySaveID.Get(saveID)
+	for _, outcome := range r.early.outcomes {
+		if outcome.Version.SaveId == saveID {
+			seenSequence = outcome.Version.SeenSequence
+		}
+	}
+	return seenSequence != 0 && seenSequence >= moveSequence
+}
+
+// WasRemovedAt reports whether the feed is known to have had the last removal of directoryID at position.
+func (v *View) WasRemovedAt(directoryID, position uint64) bool {
+	sequence, isKnown := v.replica.sequences.removalByDirectoryID.Get(directoryID)
+	if !isKnown {
+		sequence = v.replica.loadedPosition
+	}
+	return v.replica.pending.getPendingRemoval(directoryID) == nil && position != 0 && sequence <= position
+}
