@@ -63,6 +63,9 @@ func (m *mailbox) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	for _, conflict := range message.Conflicts {
 		m.posts = append(m.posts, message.User+" "+conflict.Name)
 	}
+	for _, notice := range message.Notices {
+		m.posts = append(m.posts, message.User+" "+notice.Kind+" "+notice.Name)
+	}
 }
 
 func (m *mailbox) listReceived() (mails, posts []string) {
@@ -71,9 +74,9 @@ func (m *mailbox) listReceived() (mails, posts []string) {
 	return slices.Sorted(slices.Values(m.mails)), slices.Sorted(slices.Values(m.posts))
 }
 
-func TestBothAuthorsAreToldOnce(t *testing.T) {
-	var received mailbox
-	receiver := httptest.NewServer(&received)
+// newMessageFixture returns two sites that send their messages to received.
+func newMessageFixture(t *testing.T, received *mailbox) *portalFixture {
+	receiver := httptest.NewServer(received)
 	t.Cleanup(receiver.Close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -83,8 +86,13 @@ func TestBothAuthorsAreToldOnce(t *testing.T) {
 			go received.serveSMTP(textproto.NewConn(connection))
 		}
 	}()
-	f := newPortalFixture(t, 2, fmt.Sprintf(
+	return newPortalFixture(t, 2, fmt.Sprintf(
 		"[portal]\nwebhook_url = %q\nemail = {server = %q, from = 'sitefs@example.test', domain = 'example.test', addresses = {mallory = 'm@example.test'}}", receiver.URL, listener.Addr()))
+}
+
+func TestBothAuthorsAreToldOnce(t *testing.T) {
+	var received mailbox
+	f := newMessageFixture(t, &received)
 	waitForMessages := func(expectedCount int) {
 		f.waitUntil("messages", func() bool {
 			mails, posts := received.listReceived()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"path"
 	"slices"
 	"time"
@@ -353,10 +352,7 @@ func (t *transaction) reportUnreadTree(client Client, found *successor, director
 	if found.isExact {
 		directoryID = found.id
 	}
-	t.Report(&record.Report{
-		Id: version.SaveId, Kind: record.Report_KIND_POSSIBLY_OVERWRITTEN, User: client.User, DirectoryId: directoryID, Name: version.Name,
-		Detail: fmt.Sprintf("its directory was replaced without this file, which %q saved, and perhaps others, by a computer that had not read them; `sitefs versions` lists them", version.User),
-	})
+	t.AddTreeNotice(client.User, directoryID, version)
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/record"
 )
@@ -21,8 +22,7 @@ func (t *Transaction) ReportSinceVersion4(report *record.Report) {
 
 // AddNotice reports to every site that a change by actor may have discarded an edit in replaced, a version in directoryID.
 func (t *Transaction) AddNotice(kind conflict.Notice, actor *record.Author, directoryID uint64, replaced *record.Version) {
-	report := &record.Report{Id: replaced.SaveId, Kind: record.Report_KIND_POSSIBLY_OVERWRITTEN, User: actor.User, DirectoryId: directoryID, Name: replaced.Name}
-	description := describeReplaced(replaced)
+	report, description := newNotice(actor.User, directoryID, replaced), describeReplaced(replaced)
 	// A report replaces an earlier one with its ID, so that the frequent kinds take one row for each file.
 	computeID := func(deviceID uint64) uint64 {
 		return xxhash.Sum64String(fmt.Sprint(kind, "/", deviceID, "/", directoryID, "/", namespace.FoldName(replaced.Name)))
@@ -47,12 +47,29 @@ func (t *Transaction) AddNotice(kind conflict.Notice, actor *record.Author, dire
 
 // AddInterruptedSaveNotice reports to every site that a save by user, which may be incomplete, has replaced a version in directoryID.
 func (t *Transaction) AddInterruptedSaveNotice(user string, directoryID uint64, replaced *record.Version) {
-	t.Report(&record.Report{
-		Id: replaced.SaveId, Kind: record.Report_KIND_POSSIBLY_OVERWRITTEN, User: user, DirectoryId: directoryID, Name: replaced.Name,
-		Detail: "this save may be incomplete, because its handle was lost; it replaced " + describeReplaced(replaced) + ", which `sitefs versions` lists",
-	})
+	report := newNotice(user, directoryID, replaced)
+	report.Detail = "this save may be incomplete, because its handle was lost; it replaced " + describeReplaced(replaced) + ", which `sitefs versions` lists"
+	t.Report(report)
 }
 
+// AddTreeNotice is AddNotice for replaced and all further files that user has discarded unread with one directory.
+func (t *Transaction) AddTreeNotice(user string, directoryID uint64, replaced *record.Version) {
+	report := newNotice(user, directoryID, replaced)
+	report.Detail = "its directory was replaced without " + describeReplaced(replaced) + ", and perhaps other files, by a computer that had not read them; `sitefs versions` lists them"
+	t.Report(report)
+}
+
+func newNotice(user string, directoryID uint64, replaced *record.Version) *record.Report {
+	isNamedByColleague := namespace.GetAuthor(replaced).User != replaced.User
+	return &record.Report{
+		Id: replaced.SaveId, Kind: record.Report_KIND_POSSIBLY_OVERWRITTEN, User: user, DirectoryId: directoryID, Name: replaced.Name,
+		DocumentId: merge.GetDocumentID(replaced.Metadata), BranchId: replaced.Metadata.GetBranchId(), ReplacedSaveId: replaced.SaveId,
+		IsNameConfidential: isNamedByColleague && merge.HasRevocation(replaced.Metadata),
+	}
+}
+
+// describeReplaced names the author of the data, which a rename, a tag or a resolution does not change.
 func describeReplaced(replaced *record.Version) string {
-	return fmt.Sprintf("the version that %q saved at %q at %s", replaced.User, replaced.Site, time.Unix(0, replaced.SaveTime).UTC().Format(time.RFC3339))
+	author := namespace.GetAuthor(replaced)
+	return fmt.Sprintf("the version that %q saved at %q at %s", author.User, author.Site, time.Unix(0, replaced.SaveTime).UTC().Format(time.RFC3339))
 }

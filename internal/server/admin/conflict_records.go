@@ -12,6 +12,8 @@ type ConflictRecord struct {
 	api.Conflict
 	// Report is nil for a conflict copy. It must not be modified.
 	Report *record.Report
+	// ReportedPath is Path before the renames that followed Report. Its content is recovered beside that.
+	ReportedPath string
 	// changeID is nonzero while Report is pending.
 	changeID uint64
 }
@@ -24,7 +26,7 @@ func (s *Service) SelectConflictRecords(isSelected func(*record.Report) bool) ([
 	conflicts, err := s.selectConflicts(isSelected)
 	records := make([]ConflictRecord, len(conflicts))
 	for index, item := range conflicts {
-		records[index] = ConflictRecord{item.Conflict, item.report, item.changeID}
+		records[index] = ConflictRecord{item.Conflict, item.report, item.reportedPath, item.changeID}
 	}
 	return records, err
 }

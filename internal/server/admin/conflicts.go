@@ -24,7 +24,7 @@ const (
 	conflictPollInterval = 250 * time.Millisecond
 	// conflictScanInterval catches what no event announces.
 	conflictScanInterval = time.Minute
-	// noticeLifetime is how long a report for which IsNotice holds stays listed.
+	// noticeLifetime is how long a report for which IsAuxiliary holds stays listed.
 	noticeLifetime = 30 * 24 * time.Hour
 )
 
@@ -47,6 +47,8 @@ type conflict struct {
 	report           *record.Report
 	// changeID is nonzero while the report is pending.
 	changeID uint64
+	// reportedPath is that of report before the renames of its file.
+	reportedPath string
 }
 
 // getRank sorts notices last, since they are many and mostly harmless.
@@ -137,7 +139,10 @@ func (s *Service) selectConflicts(isSelected func(*record.Report) bool) (conflic
 		}
 	}
 	for _, report := range reports {
-		item := s.describeReport(report, cutOffSaves)
+		item, err := s.describeReport(report, cutOffSaves)
+		if err != nil {
+			return nil, err
+		}
 		item.changeID = changeIDs[report.Id]
 		conflicts = append(conflicts, item)
 	}
@@ -168,7 +173,7 @@ func (s *Service) describeCopy(key namespace.Key) (item conflict, err error) {
 	return item, err
 }
 
-func (s *Service) describeReport(report *record.Report, cutOffSaves []vfs.CutOffSave) conflict {
+func (s *Service) describeReport(report *record.Report, cutOffSaves []vfs.CutOffSave) (conflict, error) {
 	item := conflict{report: report, Conflict: api.Conflict{
 		ID: api.FormatID(report.Id), Kind: cmp.Or(reportKinds[report.Kind], "unknown"), Time: time.Unix(0, report.Time), User: report.User, Site: report.Site,
 		Size: namespace.DataSize(report.Version), Detail: report.Detail, IsRecoverable: namespace.IsLive(report.Version),
@@ -177,11 +182,12 @@ func (s *Service) describeReport(report *record.Report, cutOffSaves []vfs.CutOff
 	if index := slices.IndexFunc(cutOffSaves, func(save vfs.CutOffSave) bool { return save.ID == report.Id }); index >= 0 {
 		item.Size, item.IsRecoverable = cutOffSaves[index].Size, true
 	}
-	_ = s.site.Replica.Read(func(view *replica.View) error {
-		item.Path = view.GetChildPath(report.DirectoryId, report.Name)
-		return nil
+	err := s.site.Replica.Read(func(view *replica.View) error {
+		name, err := s.findReportedFile(view, report)
+		item.Path, item.reportedPath = view.GetChildPath(name.DirectoryId, name.Name), view.GetChildPath(report.DirectoryId, report.Name)
+		return err
 	})
-	return item
+	return item, err
 }
 
 // watchConflicts counts the conflicts and sends each to the webhook. Since it works from the state
@@ -235,9 +241,10 @@ func (s *Service) watchConflicts(ctx context.Context) error {
 }
 
 // isExpiredNotice reports whether the gateway of site removes notice at now. Other sites wait a day longer than its own.
+// The collector removes a listed notice with its version.
 func isExpiredNotice(notice *record.Report, site string, now time.Time) bool {
 	age := now.Sub(time.Unix(0, notice.Time))
-	return age > noticeLifetime && notice.Site == site || age > noticeLifetime+24*time.Hour
+	return notice.IsAuxiliary() && (age > noticeLifetime && notice.Site == site || age > noticeLifetime+24*time.Hour)
 }
 
 func newDismissal(reportID uint64) *record.Record {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 
+	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/replication/replica"
@@ -47,7 +48,7 @@ func (s *Service) GetPathStatus(_ context.Context, request api.PathRequest) (api
 		status.PendingCount += target.pendingCount
 		status.Version.IsPending = target.IsPending
 		status.IsCached = namespace.IsLive(target.Version) && s.site.Cache.IsCached(target.Version.Content)
-		err = cmp.Or(s.addSightings(&status, target), s.addConflicts(&status, target.Version.Name))
+		err = cmp.Or(s.addSightings(&status, target), s.addConflicts(&status, target.Version))
 	case status.PendingCount == 0:
 		return status, api.Errorf(http.StatusNotFound, "there is no file or directory %q", path)
 	}
@@ -99,10 +100,14 @@ func (s *Service) listDraftsWithin(path string) (paths []string) {
 	return paths
 }
 
-// addConflicts lists the conflicts of the file of status, whose last path component is name.
-func (s *Service) addConflicts(status *api.PathStatus, name string) error {
-	foldedName, foldedPath := namespace.FoldName(name), namespace.FoldName(status.Path)
-	conflicts, err := s.selectConflicts(func(report *record.Report) bool { return namespace.FoldName(report.Name) == foldedName })
+// addConflicts lists the conflicts of the file of status, which shows version.
+func (s *Service) addConflicts(status *api.PathStatus, version *record.Version) error {
+	foldedName, foldedPath := namespace.FoldName(version.Name), namespace.FoldName(status.Path)
+	documentID := merge.GetDocumentID(namespace.GetLastLive(version).GetMetadata())
+	conflicts, err := s.selectConflicts(func(report *record.Report) bool {
+		reportedID := getReportedDocumentID(report)
+		return namespace.FoldName(report.Name) == foldedName || followsRenames(report) && (reportedID == documentID || reportedID == 0 && !report.IsAuxiliary())
+	})
 	for _, item := range conflicts {
 		if namespace.FoldName(item.Path) == foldedPath || namespace.FoldName(item.CopyPath) == foldedPath {
 			status.Conflicts = append(status.Conflicts, item.Conflict)

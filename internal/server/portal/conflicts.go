@@ -64,6 +64,9 @@ func (r *userRequest) listConflicts() (*conflictLists, error) {
 	}
 	lists := &conflictLists{}
 	for _, item := range records {
+		if isRenamed := item.Report != nil && item.Path != item.ReportedPath; isRenamed && !(r.mayReadName(item.Path) && r.mayDiscoverReport(item)) {
+			item.Path = item.ReportedPath
+		}
 		switch {
 		case item.Report == nil:
 			lists.copies = append(lists.copies, item.Conflict)

@@ -117,18 +117,25 @@ func (r *userRequest) openReportContent(row reportRow) (*content, error) {
 
 // openNoticeSide returns the version that a notice names or, unless isReplaced is set, the save that replaced it.
 func (r *userRequest) openNoticeSide(row reportRow, isReplaced bool) (*content, error) {
-	return r.openListed(row.Path, func(versions []admin.VersionRecord) int {
-		index := slices.IndexFunc(versions, func(version admin.VersionRecord) bool { return version.ID == row.ID })
-		if index < 0 { // The notice has an ID of its own.
+	saveID := row.Report.FindReplacedSaveID()
+	findIndex := func(versions []admin.VersionRecord) int {
+		index := slices.IndexFunc(versions, func(version admin.VersionRecord) bool { return version.Record.SaveId == saveID })
+		if index < 0 && row.Report.ReplacedSaveId == 0 { // Release df049876 gave only a user and a second.
 			index = slices.IndexFunc(versions, func(version admin.VersionRecord) bool {
-				return version.User == row.Replaced.User && time.Unix(0, version.Record.SaveTime).Unix() == row.Replaced.Time.Unix()
+				isMarked := version.IsPossiblyOverwritten || row.Report.IsAuxiliary()
+				return isMarked && version.User == row.Replaced.User && time.Unix(0, version.Record.SaveTime).Unix() == row.Replaced.Time.Unix()
 			})
 		}
-		if isReplaced {
+		if isReplaced || index < 0 {
 			return index
 		}
 		return index - 1
-	})
+	}
+	opened, err := r.openListed(row.Path, findIndex)
+	if errors.Is(err, errNotFound) && row.Path != row.ReportedPath {
+		return r.openListed(row.ReportedPath, findIndex)
+	}
+	return opened, err
 }
 
 func (r *userRequest) openRequestedContent() (*content, error) {

@@ -43,7 +43,7 @@ func (r *userRequest) isOwnReport(report *record.Report) bool {
 func (r *userRequest) newReportRow(item admin.ConflictRecord) reportRow {
 	row := reportRow{ConflictRecord: item, Explanation: reportExplanations[item.Report.Kind], Replaced: replica.ParseReplacedSave(item.Report.Detail)}
 	row.IsOwn, row.IsReplacedOwn = r.isUser(item.User), r.isUser(row.Replaced.User)
-	row.MayRecover = item.IsRecoverable && r.hasRights(getParent(item.Path), security.FileWriteData)
+	row.MayRecover = item.IsRecoverable && r.hasRights(getParent(item.ReportedPath), security.FileWriteData)
 	// A report that holds content ends only by its recovery. A dismissal is for both authors, so it is up to the one
 	// whose edit may be missing.
 	row.MayDismiss = !item.HoldsUnsavedContent() && !item.IsRecoverable && (row.IsReplacedOwn || row.Replaced.User == "" || row.Replaced.User == api.AdministratorName)

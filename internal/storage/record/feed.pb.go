@@ -1406,8 +1406,16 @@ type Report struct {
 	// A stored version that is retained while the report exists.
 	Version        *Version `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
 	DamagedContent *Content `protobuf:"bytes,20,opt,name=damaged_content,json=damagedContent,proto3" json:"damaged_content,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In a notice or a cut-off save: the document that had name, which may have been renamed since. 0 if unknown.
+	DocumentId uint64 `protobuf:"fixed64,170,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
+	// Its Metadata.branch_id.
+	BranchId uint64 `protobuf:"fixed64,173,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	// In a notice: the save ID of the version that was replaced. 0 if unknown.
+	ReplacedSaveId uint64 `protobuf:"fixed64,171,opt,name=replaced_save_id,json=replacedSaveId,proto3" json:"replaced_save_id,omitempty"`
+	// In a notice: name may be unknown to the author of that version, who may have lost access before it was given.
+	IsNameConfidential bool `protobuf:"varint,172,opt,name=is_name_confidential,json=isNameConfidential,proto3" json:"is_name_confidential,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1508,6 +1516,34 @@ func (x *Report) GetDamagedContent() *Content {
 		return x.DamagedContent
 	}
 	return nil
+}
+
+func (x *Report) GetDocumentId() uint64 {
+	if x != nil {
+		return x.DocumentId
+	}
+	return 0
+}
+
+func (x *Report) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
+}
+
+func (x *Report) GetReplacedSaveId() uint64 {
+	if x != nil {
+		return x.ReplacedSaveId
+	}
+	return 0
+}
+
+func (x *Report) GetIsNameConfidential() bool {
+	if x != nil {
+		return x.IsNameConfidential
+	}
+	return false
 }
 
 // SiteStatus is a gateway's periodic statement about itself.
@@ -2030,7 +2066,7 @@ const file_feed_proto_rawDesc = "" +
 	"\tKIND_MAKE\x10\x01\x12\r\n" +
 	"\tKIND_MOVE\x10\x02\x12\x0f\n" +
 	"\vKIND_REMOVE\x10\x03\x12\x15\n" +
-	"\x11KIND_SET_METADATA\x10\x04\"\xb0\x05\n" +
+	"\x11KIND_SET_METADATA\x10\x04\"\xce\x06\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.sitefs.record.Report.KindR\x04kind\x12\x12\n" +
@@ -2041,7 +2077,12 @@ const file_feed_proto_rawDesc = "" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x16\n" +
 	"\x06detail\x18\b \x01(\tR\x06detail\x120\n" +
 	"\aversion\x18\t \x01(\v2\x16.sitefs.record.VersionR\aversion\x12?\n" +
-	"\x0fdamaged_content\x18\x14 \x01(\v2\x16.sitefs.record.ContentR\x0edamagedContent\"\xe7\x02\n" +
+	"\x0fdamaged_content\x18\x14 \x01(\v2\x16.sitefs.record.ContentR\x0edamagedContent\x12 \n" +
+	"\vdocument_id\x18\xaa\x01 \x01(\x06R\n" +
+	"documentId\x12\x1c\n" +
+	"\tbranch_id\x18\xad\x01 \x01(\x06R\bbranchId\x12)\n" +
+	"\x10replaced_save_id\x18\xab\x01 \x01(\x06R\x0ereplacedSaveId\x121\n" +
+	"\x14is_name_confidential\x18\xac\x01 \x01(\bR\x12isNameConfidential\"\xe7\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_VOID_MOVE\x10\x01\x12\x1d\n" +

@@ -172,19 +172,31 @@ func (c *Collector) deleteVersions(ctx context.Context, holds holdSet) error {
 	if err != nil {
 		return err
 	}
+	notices, err := c.listNotices()
+	if err != nil {
+		return err
+	}
 	var mu sync.Mutex
-	var removals []*record.Record
+	var removals, dismissals []*record.Record
 	deleteEntry := func(ctx context.Context, objectKey string, value []byte) error {
 		plan := &record.CondemnedEntry{}
 		if err := record.Decode(value, plan); err != nil {
 			return err
 		}
+		condemnedNotices, err := c.selectCondemnedNotices(ctx, notices, objectKey, plan)
+		if err != nil {
+			return err
+		}
 		isComplete, err := c.deleteOldestVersions(ctx, objectKey, plan, func(versionID string) bool {
 			return isReported[objectKey] || holds[record.HashHold(objectKey, versionID)] || c.isBucketCopy && holds[record.HashHold(objectKey, "")]
 		})
-		if isComplete && plan.TombstoneGeneration != 0 {
-			mu.Lock()
-			defer mu.Unlock()
+		if !isComplete {
+			return err
+		}
+		expired, err := c.dismissExpiredNotices(ctx, condemnedNotices)
+		mu.Lock()
+		defer mu.Unlock()
+		if dismissals = append(dismissals, expired...); plan.TombstoneGeneration != 0 {
 			removals = append(removals, &record.Record{Kind: &record.Record_CollectedTombstone{CollectedTombstone: &record.CollectedTombstone{
 				DirectoryId: plan.DirectoryId, Name: plan.Name, Generation: plan.TombstoneGeneration,
 			}}})
@@ -193,12 +205,12 @@ func (c *Collector) deleteVersions(ctx context.Context, holds holdSet) error {
 	}
 	return c.visitPlan(ctx, tableEntries, deleteEntry, func() error {
 		if !c.config.IsDryRun {
-			if err := c.config.Feed.Publish(ctx, removals...); err != nil {
+			if err := c.config.Feed.Publish(ctx, slices.Concat(removals, dismissals)...); err != nil {
 				return err
 			}
 		}
 		c.updateProgress(func(progress *Progress) { progress.TombstoneCount += int64(len(removals)) })
-		removals = nil
+		removals, dismissals = nil, nil
 		return nil
 	})
 }

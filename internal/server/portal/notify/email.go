@@ -44,7 +44,7 @@ func formatMessage(from *mail.Address, message Message) []byte {
 	for _, field := range [][2]string{
 		{"From", from.String()}, {"To", (&mail.Address{Address: message.Email}).String()},
 		{"Subject", encodeSubject(message.Subject)}, {"Date", time.Now().Format(time.RFC1123Z)},
-		{"Message-ID", "<" + message.Conflicts[0].ID + "@" + domain + ">"}, {"Auto-Submitted", "auto-generated"},
+		{"Message-ID", "<" + message.getID() + "@" + domain + ">"}, {"Auto-Submitted", "auto-generated"},
 		{"MIME-Version", "1.0"}, {"Content-Type", "text/plain; charset=utf-8"}, {"Content-Transfer-Encoding", "quoted-printable"},
 	} {
 		encoded.WriteString(field[0] + ": " + field[1] + "\r\n")

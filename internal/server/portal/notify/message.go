@@ -18,7 +18,7 @@ import (
 // maxListedConflictCount bounds the lines of Message.Text.
 const maxListedConflictCount = 20
 
-// Message tells one user of their new conflicts. It is the body of the webhook's POST.
+// Message tells one user of their new conflicts, or of their new notices. It is the body of the webhook's POST.
 type Message struct {
 	User string `json:"user"`
 	// Email is empty if the configuration gives User no address.
@@ -28,6 +28,7 @@ type Message struct {
 	Text      string     `json:"text"`
 	URL       string     `json:"url,omitempty"`
 	Conflicts []Conflict `json:"conflicts"`
+	Notices   []Notice   `json:"notices,omitempty"`
 }
 
 // Conflict is one conflict as its author may know it.
@@ -44,33 +45,58 @@ type Conflict struct {
 }
 
 func (c *channel) newMessage(alerts []*alert) Message {
-	message := Message{User: alerts[0].user, Email: c.Email.findAddress(alerts[0].user), URL: c.PortalURL}
+	message := Message{User: alerts[0].user, Email: c.Email.findAddress(alerts[0].user), URL: c.PortalURL, Conflicts: []Conflict{}}
 	for _, item := range alerts {
-		message.Conflicts = append(message.Conflicts, item.conflict)
+		if item.notice != nil {
+			message.Notices = append(message.Notices, *item.notice)
+		} else {
+			message.Conflicts = append(message.Conflicts, item.conflict)
+		}
 	}
+	slices.SortFunc(message.Notices, func(a, b Notice) int { return strings.Compare(a.Name, b.Name) })
 	slices.SortFunc(message.Conflicts, func(a, b Conflict) int { return strings.Compare(a.Name, b.Name) })
 	message.Subject, message.Text = message.formatText(display.Escape)
 	return message
 }
 
+// getID returns the ID of the first item.
+func (m Message) getID() string {
+	if len(m.Notices) > 0 {
+		return m.Notices[0].ID
+	}
+	return m.Conflicts[0].ID
+}
+
 // formatText passes each name of a file, user or site through quoteName.
 func (m Message) formatText(quoteName func(string) string) (subject, text string) {
-	conflictCount := len(m.Conflicts)
-	subject = "Conflict in " + quoteName(m.Conflicts[0].Name)
-	if conflictCount > 1 {
-		subject = "Conflicts in " + display.FormatCount(conflictCount, "file")
+	describe, action := m.describeConflicts, "Compare them and choose at "
+	if len(m.Notices) > 0 {
+		describe, action = m.describeNotices, "Download it at "
 	}
-	lines := []string{quoteName(m.User) + ", a file that you changed was also changed elsewhere. Both versions were kept.", ""}
-	for _, item := range m.Conflicts[:min(conflictCount, maxListedConflictCount)] {
-		lines = append(lines, "- "+item.formatLine(quoteName))
+	subject, introduction, items := describe(quoteName)
+	lines := []string{quoteName(m.User) + ", " + introduction, ""}
+	for _, item := range items[:min(len(items), maxListedConflictCount)] {
+		lines = append(lines, "- "+item)
 	}
-	if omittedCount := conflictCount - maxListedConflictCount; omittedCount > 0 {
+	if omittedCount := len(items) - maxListedConflictCount; omittedCount > 0 {
 		lines = append(lines, fmt.Sprintf("- and %d more", omittedCount))
 	}
 	if m.URL != "" {
-		lines = append(lines, "", "Compare them and choose at "+m.URL)
+		lines = append(lines, "", action+m.URL)
 	}
 	return subject, strings.Join(lines, "\n")
+}
+
+// describeConflicts returns the subject, the first line and the items of a message that has conflicts.
+func (m Message) describeConflicts(quoteName func(string) string) (subject, introduction string, items []string) {
+	subject = "Conflict in " + quoteName(m.Conflicts[0].Name)
+	if len(m.Conflicts) > 1 {
+		subject = "Conflicts in " + display.FormatCount(len(m.Conflicts), "file")
+	}
+	for _, item := range m.Conflicts {
+		items = append(items, item.formatLine(quoteName))
+	}
+	return subject, "a file that you changed was also changed elsewhere. Both versions were kept.", items
 }
 
 func (c Conflict) formatLine(quoteName func(string) string) string {

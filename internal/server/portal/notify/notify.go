@@ -1,5 +1,5 @@
-// Package notify tells both authors of a conflict, by email or webhook. Every gateway sees every conflict, and a
-// claim in the bucket chooses the one that sends each message.
+// Package notify tells both authors of a conflict, and the author of a possibly overwritten version or a cut-off save, by
+// email or webhook. Every gateway sees all of those, and a claim in the bucket chooses the one that sends each message.
 package notify
 
 import (
@@ -63,11 +63,14 @@ func New(config Config) *Notifier { return &Notifier{config} }
 // Run sends messages until ctx ends.
 func (n *Notifier) Run(ctx context.Context) error {
 	var channels sync.WaitGroup
-	if n.config.Email.Server != "" {
-		channels.Go(func() { n.newChannel("email", n.config.Email.sendMessage).run(ctx) })
-	}
-	if n.config.WebhookURL != "" {
-		channels.Go(func() { n.newChannel("webhook", n.postMessage).run(ctx) })
+	// Reports can be very many, so they are scanned apart from conflict copies.
+	for _, scan := range []scanFunc{(*channel).scanConflicts, (*channel).scanReports} {
+		if n.config.Email.Server != "" {
+			channels.Go(func() { n.newChannel("email", n.config.Email.sendMessage).run(ctx, scan) })
+		}
+		if n.config.WebhookURL != "" {
+			channels.Go(func() { n.newChannel("webhook", n.postMessage).run(ctx, scan) })
+		}
 	}
 	channels.Wait()
 	<-ctx.Done()
@@ -81,7 +84,12 @@ type channel struct {
 	send func(context.Context, Message) error
 	// collisions has a key for each name that had a stored conflict copy at the last scan.
 	collisions map[namespace.Key]*collision
+	// reportedFiles has the files that had a recent report at the last scan.
+	reportedFiles map[reportedFileKey]*reportedFile
 }
+
+// scanFunc brings the alerts of a channel up to date, and reports whether it has added any.
+type scanFunc func(*channel) (bool, error)
 
 // collision lasts until its name has no conflict copy. Two authors who go on saving replace their copies each time,
 // which is no news to them.
@@ -92,11 +100,13 @@ type collision struct {
 	alerts map[string]*alert
 }
 
-// alert is one collision for one of its authors.
+// alert is one collision or reportedFile for one of its authors.
 type alert struct {
 	user     string
 	conflict Conflict
-	// claims are those that do not say yet that the user has been told, one for each copy. The first chooses the
+	// notice is nil for a collision.
+	notice *Notice
+	// claims are those that do not say yet that the user has been told, one for each copy or report. The first chooses the
 	// sender. The others keep a gateway that starts later from taking their copies for a new collision.
 	claims []webhook.Claim
 	// dueTime is when this gateway next tries to send it, unless a burst of conflicts is under way until then.
@@ -109,10 +119,10 @@ func (n *Notifier) newChannel(name string, send func(context.Context, Message) e
 	return &channel{Config: n.config, name: name, send: send}
 }
 
-func (c *channel) run(ctx context.Context) {
+func (c *channel) run(ctx context.Context, scan scanFunc) {
 	for delay := scanInterval; platform.Sleep(ctx, platform.System{}, delay) == nil; {
 		startTime := time.Now()
-		hasNewConflicts, err := c.scanConflicts()
+		hasNewConflicts, err := scan(c)
 		if delay = max(scanInterval, 100*time.Since(startTime)); err != nil { // Scans take a hundredth of one core at most.
 			c.Logger.Warn("cannot list the conflicts for their authors", "error", err)
 		}
@@ -161,10 +171,7 @@ func (c *channel) addAlerts(target *collision, item api.Conflict, copied *record
 	copyID := merge.GetDocumentID(copied.Metadata)
 	target.copyIDs = append(target.copyIDs, copyID)
 	authors := []api.Version{{Author: item.User, AuthorSite: item.Site}, *cmp.Or(item.Original, &api.Version{})}
-	dueTime := time.Now()
-	if item.Site != c.SiteName {
-		dueTime = dueTime.Add(fallbackDelay)
-	}
+	dueTime := c.getDueTime(item.Site)
 	for index, author := range authors {
 		user, other := getAccountName(author.Author), authors[1-index]
 		if user == "" || user == api.AdministratorName {
@@ -182,19 +189,33 @@ func (c *channel) addAlerts(target *collision, item api.Conflict, copied *record
 	}
 }
 
+// getDueTime returns when this gateway first tries to send a new alert that site has caused.
+func (c *channel) getDueTime(site string) time.Time {
+	if site != c.SiteName {
+		return time.Now().Add(fallbackDelay)
+	}
+	return time.Now()
+}
+
 func getAccountName(author string) string { return strings.TrimSuffix(author, api.PortalSuffix) }
 
 // selectDueAlerts returns the alerts of each user who has one that is due.
 func (c *channel) selectDueAlerts(now time.Time, isInBurst bool) (alertsByUser map[string][]*alert) {
 	alertsByUser = map[string][]*alert{}
 	isUserDue := map[string]bool{}
+	add := func(user string, item *alert) {
+		if len(item.claims) > 0 && !now.Before(item.dueTime) {
+			alertsByUser[user] = append(alertsByUser[user], item)
+			isUserDue[user] = isUserDue[user] || !isInBurst || now.Sub(item.dueTime) >= maxBurstDuration
+		}
+	}
 	for _, current := range c.collisions {
 		for user, item := range current.alerts {
-			if len(item.claims) > 0 && !now.Before(item.dueTime) {
-				alertsByUser[user] = append(alertsByUser[user], item)
-				isUserDue[user] = isUserDue[user] || !isInBurst || now.Sub(item.dueTime) >= maxBurstDuration
-			}
+			add(user, item)
 		}
+	}
+	for key, file := range c.reportedFiles {
+		add(key.user, file.alert)
 	}
 	maps.DeleteFunc(alertsByUser, func(user string, _ []*alert) bool { return !isUserDue[user] })
 	return alertsByUser
