@@ -51,6 +51,7 @@ func TestLoadAcceptsWindowsEncodings(t *testing.T) {
 }
 
 func TestErrorsNameKeyAndValue(t *testing.T) {
+	const mailSettings = "[portal.email]\nserver = 'smtp.example.com:587'\nfrom = 'sitefs@example.com'\n"
 	for _, test := range []struct {
 		original, replacement string
 		expected              []string
@@ -71,6 +72,8 @@ func TestErrorsNameKeyAndValue(t *testing.T) {
 		{`\2027\`, `\..\`, []string{"smb.shares.path"}},
 		{"[cache]", "[smb]\ndomain_sid = 'S-1-5-21-1-2-3-500'\n[cache]", []string{"smb.domain_sid", "3-500"}},
 		{"[cache]", "[smb]\ndomain_name = 'corp.example.com'\n[cache]", []string{"smb.domain_name", "NetBIOS"}},
+		{"[cache]", mailSettings + "domain = 'example.com '\n[cache]", []string{"portal.email.domain", `"example.com "`}},
+		{"[cache]", mailSettings + `addresses = {"CORP\bob" = 'bob@example.com'}` + "\n[cache]", []string{"portal.email.addresses", "single quotes"}},
 		{"Projects", "ipc$", []string{"smb.shares.name"}},
 	} {
 		_, err := loadGateway(t, strings.Replace(validFile, test.original, test.replacement, 1))

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/server/admin/api"
 )
 
 // Directory holds the settings of a directory and everything beneath it.
@@ -25,12 +26,15 @@ type Directory struct {
 type Directories []Directory
 
 // NewMatcher returns a function that reports whether a path is beneath a directory for which isSelected holds, or nil if
-// there is no such directory.
-func (d Directories) NewMatcher(isSelected func(Directory) bool) func(path string) bool {
+// there is no such directory. As for a command, a directory's path may have been pasted from a client of sharePaths.
+func (d Directories) NewMatcher(sharePaths api.SharePaths, isSelected func(Directory) bool) func(path string) bool {
 	var prefixes []string
 	for _, directory := range d {
-		if isSelected(directory) {
-			prefixes = append(prefixes, strings.TrimPrefix(namespace.FoldName(strings.Trim(directory.Path, "/"))+"/", "/"))
+		if !isSelected(directory) {
+			continue
+		}
+		for _, path := range append(sharePaths.ListPastedPaths(directory.Path), strings.Trim(directory.Path, "/")) {
+			prefixes = append(prefixes, strings.TrimPrefix(namespace.FoldName(path)+"/", "/"))
 		}
 	}
 	if prefixes == nil {

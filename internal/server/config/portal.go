@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net/mail"
 	"net/url"
+	"strings"
+	"unicode"
 )
 
 // Portal configures the page for staff, and the messages to the authors of a conflict.
@@ -62,9 +64,12 @@ func (e *Email) validate(v *validator) {
 	v.requireAddress("portal.email.server", e.Server)
 	requireMailbox("portal.email.from", e.From, e.From)
 	if e.Domain != "" || len(e.Addresses) == 0 {
-		requireMailbox("portal.email.domain", e.Domain, "user@"+e.Domain)
+		parsed, err := mail.ParseAddress("user@" + e.Domain)
+		v.require(err == nil && parsed.Address == "user@"+e.Domain, "portal.email.domain", e.Domain, `only the part of an address after "@", such as "example.com"`)
 	}
-	for _, address := range e.Addresses {
+	for user, address := range e.Addresses {
+		v.require(user == strings.TrimSpace(user) && !strings.ContainsFunc(user, unicode.IsControl), "portal.email.addresses", user,
+			`a user name without control characters or surrounding spaces. Put one with a backslash in single quotes, as 'CORP\bob'`)
 		requireMailbox("portal.email.addresses", address, address)
 	}
 	v.require((e.User == "") == (e.Password == ""), "portal.email.user", e.User, "it and portal.email.password to be both set or both absent")

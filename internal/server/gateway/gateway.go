@@ -242,7 +242,7 @@ func (g *gateway) newSiteConfig(ctx context.Context, isNew bool) (_ site.Config,
 	g.closers = append(g.closers, g.relays, g.audit)
 	siteConfig := site.Config{Runtime: platform.System{}, Logger: g.logger, Name: c.Site, Bucket: g.requests, Prefix: c.Store.Prefix}
 	siteConfig.VFS.Audit, siteConfig.VFS.GetStoreTime = g.audit.AddEvent, g.bucket.GetServerTime
-	siteConfig.VFS.CopiesAmbiguousSaves = c.Directories.NewMatcher(func(directory config.Directory) bool { return directory.CopyAmbiguousSaves })
+	siteConfig.VFS.CopiesAmbiguousSaves = c.Directories.NewMatcher(c.SMB.GetSharePaths(), func(directory config.Directory) bool { return directory.CopyAmbiguousSaves })
 	if !isNew {
 		siteConfig.CheckVolume = g.retryWhileDenied(func(ctx context.Context) error { return g.checkVolume(ctx, g.store) })
 		siteConfig.CheckConditions = g.retryWhileDenied(func(ctx context.Context) error { return verifyBucket(ctx, g.bucket, g.store) })

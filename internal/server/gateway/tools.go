@@ -27,8 +27,8 @@ const BucketScheme = "s3://"
 // NewVerifier completes verifierConfig with the workspace's resources. startRepairs may follow its run.
 func (w *Workspace) NewVerifier(verifierConfig verifier.Config) (_ *verifier.Verifier, startRepairs func(context.Context) error, err error) {
 	var volumeErr, replayedErr error
-	verifierConfig.Volume, volumeErr = w.openVolume("index")
-	verifierConfig.Replayed, replayedErr = w.openVolume("replayed")
+	verifierConfig.Volume, volumeErr = w.openVolume("index", false)
+	verifierConfig.Replayed, replayedErr = w.openVolume("replayed", false)
 	verifierConfig.KV, err = w.openTemporaryStore("objects")
 	created := verifier.New(verifierConfig)
 	return created, func(ctx context.Context) error {
@@ -77,7 +77,7 @@ func (w *Workspace) NewExporter(ctx context.Context, exporterConfig exporter.Con
 		return nil, fmt.Errorf("open the destination %q: %w", destination, err)
 	}
 	exporterConfig.State = w.state
-	exporterConfig.Volume, err = w.openVolume("index")
+	exporterConfig.Volume, err = w.openVolume("index", true)
 	return exporter.New(exporterConfig), err
 }
 
@@ -113,7 +113,7 @@ func (w *Workspace) openBucketDestination(ctx context.Context, location string) 
 
 // NewCollector completes collectorConfig. run catches up with the feed and runs the collector.
 func (w *Workspace) NewCollector(collectorConfig collector.Config) (_ *collector.Collector, run func(context.Context) error, err error) {
-	volume, err := w.openVolume("index")
+	volume, err := w.openVolume("index", false)
 	if err != nil {
 		return nil, nil, err
 	}

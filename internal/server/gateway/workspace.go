@@ -79,13 +79,14 @@ func (w *Workspace) openTemporaryStore(name string) (kv.Store, error) {
 }
 
 // openVolume returns a private index at position 0.
-func (w *Workspace) openVolume(name string) (*stored.Volume, error) {
+func (w *Workspace) openVolume(name string, derivesDirectoryTimes bool) (*stored.Volume, error) {
 	indexKV, err := w.openTemporaryStore(name)
 	if err != nil {
 		return nil, err
 	}
 	volume, err := stored.Open(stored.Config{
 		Bucket: w.bucket, Prefix: w.configuration.Store.Prefix, IndexKV: indexKV, Tuning: w.configuration.Feed.Tuning, Logger: w.logger,
+		DerivesDirectoryTimes: derivesDirectoryTimes,
 	})
 	if err == nil {
 		w.closers = append(w.closers, volume.Close)

@@ -63,7 +63,7 @@ func (r *userRequest) mayReadLastState(path string, directoryID uint64, version 
 		return err
 	})
 	return err == nil && r.access.ComputeAccess(r.token, path, &info)&security.FileReadData != 0 &&
-		(!version.IsTombstone || version.IsRenamed || r.mayListFormerDirectory(getParent(path), directoryID))
+		(!version.IsTombstone || isMoved(version) || r.mayListFormerDirectory(getParent(path), directoryID))
 }
 
 // mayListFormerDirectory reports whether the user may see what was deleted in directoryID, which has or had path.

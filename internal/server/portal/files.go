@@ -90,6 +90,13 @@ func (r *userRequest) listEditors(storedPath string) map[string][]api.Editor {
 
 // visitReadableChildren calls visit, until it returns false, for each child after afterName that the user may read.
 func (r *userRequest) visitReadableChildren(directoryPath string, directoryID uint64, afterName string, visit func(path string, node replica.Node) bool) error {
+	return r.visitChildren(directoryPath, directoryID, afterName, func(childPath string, node replica.Node) bool {
+		return !r.mayReadNode(childPath, node) || visit(childPath, node)
+	})
+}
+
+// visitChildren is visitReadableChildren without the access check.
+func (r *userRequest) visitChildren(directoryPath string, directoryID uint64, afterName string, visit func(path string, node replica.Node) bool) error {
 	const pageSize = 256 // Saves wait for the lock.
 	for r.ctx.Err() == nil {
 		var nodes []replica.Node
@@ -102,7 +109,7 @@ func (r *userRequest) visitReadableChildren(directoryPath string, directoryID ui
 		}
 		for _, node := range nodes {
 			afterName = cmp.Or(node.Directory.GetName(), node.Version.GetName())
-			if childPath := path.Join(directoryPath, afterName); r.mayReadNode(childPath, node) && !visit(childPath, node) {
+			if !visit(path.Join(directoryPath, afterName), node) {
 				return nil
 			}
 		}

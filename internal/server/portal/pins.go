@@ -27,6 +27,8 @@ type pinRow struct {
 	IsReadable                 bool
 	FileCount, CachedFileCount int
 	TotalBytes, CachedBytes    int64
+	// IsFetching also covers the readable files beneath directories that the user may not list, which the counts omit.
+	IsFetching bool
 }
 
 type pinsPage struct {
@@ -55,24 +57,30 @@ func (r *userRequest) showPins() error {
 		row.IsReadable = node.Directory.GetId() == row.DirectoryID && r.mayListDirectory(row.Path) &&
 			(!row.HasMoved || r.mayDiscoverPath(row.Path) || r.hasUsedPath(row.DirectoryID))
 		if row.IsReadable {
-			err = r.addProgress(&row, row.Path, row.DirectoryID)
+			err = r.addProgress(&row, row.Path, row.DirectoryID, true)
 		}
 		if err != nil {
 			return err
 		}
-		data.Rows, isFetching = append(data.Rows, row), isFetching || row.CachedFileCount < row.FileCount
+		data.Rows, isFetching = append(data.Rows, row), isFetching || row.IsFetching
 	}
 	return r.renderPage("pins", page{Tab: "pins", Title: "Kept in this office", IsRefreshed: isFetching, Data: data})
 }
 
-func (r *userRequest) addProgress(row *pinRow, directoryPath string, directoryID uint64) (err error) {
-	listErr := r.visitReadableChildren(directoryPath, directoryID, "", func(childPath string, node replica.Node) bool {
+func (r *userRequest) addProgress(row *pinRow, directoryPath string, directoryID uint64, isListable bool) (err error) {
+	listErr := r.visitChildren(directoryPath, directoryID, "", func(childPath string, node replica.Node) bool {
+		isReadable := r.mayReadNode(childPath, node)
 		if node.Directory != nil {
-			err = r.addProgress(row, childPath, node.Directory.Id)
+			err = r.addProgress(row, childPath, node.Directory.Id, isListable && isReadable)
 			return err == nil
+		} else if !isReadable {
+			return true
 		}
-		size := namespace.DataSize(node.Version)
-		if row.FileCount, row.TotalBytes = row.FileCount+1, row.TotalBytes+size; r.site.Cache.IsCached(node.Version.Content) {
+		size, isCached := namespace.DataSize(node.Version), r.site.Cache.IsCached(node.Version.Content)
+		if row.IsFetching = row.IsFetching || !isCached; !isListable {
+			return true
+		}
+		if row.FileCount, row.TotalBytes = row.FileCount+1, row.TotalBytes+size; isCached {
 			row.CachedFileCount, row.CachedBytes = row.CachedFileCount+1, row.CachedBytes+size
 		}
 		return true

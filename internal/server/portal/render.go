@@ -37,6 +37,8 @@ type page struct {
 	Outcome                    *outcome
 	// IsRefreshed makes the browser load the page again every few seconds.
 	IsRefreshed bool
+	// IsOutdated means that the office cannot reach the store, or lacks recent changes.
+	IsOutdated bool
 	Data        any
 }
 
@@ -73,6 +75,7 @@ func (r *userRequest) renderPage(templateName string, data page) error {
 
 func (r *userRequest) writeUserPage(status int, templateName string, data page) {
 	data.User, data.CSRFToken, data.URL = r.token.Name, r.csrfToken, r.request.URL.RequestURI()
+	data.IsOutdated = !r.site.Monitor.IsReachable() || !r.site.Feed.IsCurrent()
 	if status == http.StatusOK {
 		data.Outcome = r.outcome.Swap(nil)
 	}

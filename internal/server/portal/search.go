@@ -10,6 +10,7 @@ import (
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/server/admin/api"
+	"sitefs/internal/storage/record"
 )
 
 const (
@@ -89,13 +90,19 @@ func (r *userRequest) searchFiles(rootPaths []string, data *searchPage) error {
 		if err != nil {
 			return err
 		}
-		searchedPath := namespace.FoldName(r.encodePath(directory.path))
+		searchedPath := ""
+		for _, component := range r.listLinks(directory.path) {
+			searchedPath += namespace.FoldName(namespace.ParseVariantName(component.Name)) + "/"
+		}
 		for _, child := range children {
 			if len(child.Directories) > 0 {
 				queue = append(queue, searchDirectory{path.Join(directory.path, child.Directories[0].Name), child.Directories})
 			}
-			childPath := searchedPath + "/" + child.FoldedName
-			if len(child.Files) > 0 && !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(childPath, word) }) {
+			if len(child.Files) == 0 {
+				continue
+			}
+			childPath := "/" + searchedPath + namespace.FoldName(namespace.ParseVariantName(child.Files[0].Version.Name))
+			if !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(childPath, word) }) {
 				r.addMatch(data, directory.path, child)
 			}
 		}
@@ -113,11 +120,16 @@ func (r *userRequest) selectListable(directory searchDirectory) history.Lineage 
 	})
 }
 
+// isMoved reports whether version is the tombstone of a rename, other than that by which macOS deletes an open file.
+func isMoved(version *record.Version) bool {
+	return version.IsTombstone && version.IsRenamed && !namespace.IsDeletedName(version.MovedTo.GetName())
+}
+
 // addMatch adds the latest file of child, unless that has only been renamed or the user may not read it.
 func (r *userRequest) addMatch(data *searchPage, directoryPath string, child *history.Child) {
 	file := child.Files[0]
 	version, last := file.Version, namespace.GetLastLive(file.Version)
-	if last == nil || version.IsTombstone && version.IsRenamed || data.IsDeletedOnly && !version.IsTombstone || child.IsDisposable() {
+	if last == nil || isMoved(version) || data.IsDeletedOnly && !version.IsTombstone || child.IsDisposable() {
 		return
 	}
 	if data.Query == "" && namespace.IsTemporary(version.Name) { // Each save of some applications deletes one.

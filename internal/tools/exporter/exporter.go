@@ -256,13 +256,18 @@ func (e *Exporter) exportNode(ctx context.Context, node stored.Node) error {
 // setDirectoryTimes comes last, because writing in a directory changes its time.
 func (e *Exporter) setDirectoryTimes(ctx context.Context) error {
 	return e.walk(ctx, func(node *stored.Node, _ bool) error {
-		if node.Directory.GetMetadata().GetWriteTime() == 0 {
+		if node.Directory == nil {
 			return nil
+		}
+		times, err := e.config.Volume.Index.GetDirectoryTimes(node.Directory.Id)
+		writeTime := times.DeriveTime(node.Directory.Metadata.GetWriteTime())
+		if writeTime == 0 || err != nil {
+			return err
 		}
 		exported, err := e.getRecord(node.Path)
 		if !exported.GetIsDirectory() || exported.PassId != e.passID {
 			return err
 		}
-		return e.reportProblem(ctx, node.Path, e.config.Destination.SetDirectoryTime(node.Path, namespace.ConvertFromFileTime(node.Directory.Metadata.WriteTime)))
+		return e.reportProblem(ctx, node.Path, e.config.Destination.SetDirectoryTime(node.Path, namespace.ConvertFromFileTime(writeTime)))
 	})
 }

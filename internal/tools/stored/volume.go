@@ -38,6 +38,8 @@ type Config struct {
 	IndexKV kv.Store
 	Tuning  feed.Tuning
 	Logger  *slog.Logger
+	// DerivesDirectoryTimes is that of index.Config.
+	DerivesDirectoryTimes bool
 }
 
 // Volume is a private copy of the shared state, and access to the content that it names.
@@ -53,7 +55,7 @@ type Volume struct {
 // Open returns a Volume at position 0. It sends no request.
 func Open(config Config) (*Volume, error) {
 	runtime, store := platform.System{}, objectstore.WithPrefix(config.Bucket, config.Prefix)
-	state, err := index.Open(index.Config{Runtime: runtime, KV: config.IndexKV, Store: store, Logger: config.Logger})
+	state, err := index.Open(index.Config{Runtime: runtime, KV: config.IndexKV, Store: store, Logger: config.Logger, DerivesDirectoryTimes: config.DerivesDirectoryTimes})
 	if err != nil {
 		return nil, err
 	}
