@@ -39,7 +39,7 @@ type page struct {
 	IsRefreshed bool
 	// IsOutdated means that the office cannot reach the store, or lacks recent changes.
 	IsOutdated bool
-	Data        any
+	Data       any
 }
 
 func (p *Portal) parseTemplates() *template.Template {
