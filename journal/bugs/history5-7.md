@@ -8,3 +8,5 @@
 - **Cost:** Clients wait up to 4.5 s in that double fault. A primary that loses power while the store takes over 2 s to answer needs `--force`; that limit was 5 s.
 - **Tests:** `TestStandbyNeverServesAfterItsPrimaryWentOnAlone`, and `outages/short_outage_in_split_hides_saves.py`, which now also has rounds with a longer stall.
 - **Remains:** A standby that is itself paused for under 5 s at that moment starts its count again. A link that rejects connections in both directions looks like two ended processes.
+- **Second fix:** A candidate that is paused during a claim without its peer now distrusts its copy too, and takes over 10 s later ([outages2-2](outages2-2.md)). `TestDecideAction` has the case; it was not shown on real processes.
+- **Second failed attempt:** Ending the exemption for refused connections. Clients would then wait up to 4.5 s whenever a standby's process ends in an outage, and two cases of `TestDecideAction` forbid that. The rejecting link remains.

@@ -85,6 +85,8 @@ const (
 	actionMarkStale      action = "mark the copy as stale"
 	actionMarkMerged     action = "mark the peer's state as merged"
 	actionMarkUncertain  action = "mark the copy as uncertain"
+	// actionMarkCurrent undoes actionMarkUncertain.
+	actionMarkCurrent action = "mark the copy as current"
 )
 
 // facts is what a member knows. Nothing in it was observed before the member's last pause.
@@ -96,6 +98,9 @@ type facts struct {
 	peerSilence time.Duration
 	// hasMissedPeer says that since its last contact with the peer, the member has restarted or been paused for uncertaintyTimeout.
 	hasMissedPeer bool
+	// isUncertaintyBrief says that this process has marked the copy as uncertain, and has since neither heard the peer nor
+	// lacked the store for uncertaintyTimeout.
+	isUncertaintyBrief bool
 	// lastPeer is the peer's last announcement, however old, or nil.
 	lastPeer *pairpb.Announcement
 	// leaseExpiry, on the clock of now, is the earliest time at which the peer can count this member as lost.
@@ -127,6 +132,8 @@ type facts struct {
 	mayLackPeerState bool
 	// claimID is the timeline that a candidate proposes.
 	claimID uint64
+	// hasClaimOutlastedPause says that the candidate has been paused since it began a claim without its peer.
+	hasClaimOutlastedPause bool
 	// synchronousSessionNumber is that of the primary's session if its standby has a whole copy, and otherwise 0.
 	synchronousSessionNumber uint64
 	// hasPeerOutlastedSession says that the peer has confirmed a heartbeat that was sent after that number became 0.
@@ -339,8 +346,26 @@ func (f facts) mayStandbyTrustCopy() bool {
 }
 
 // mayPrimaryBeAlone reports whether the silent primary of a former standby may soon serve alone without recording it.
+// A pause may have hidden an outage from a candidate.
 func (f facts) mayPrimaryBeAlone() bool {
-	return f.self.Copy.IsContinuous && !f.hasPeerExited && f.peerSilence >= takeoverTimeout && f.storeSilence >= storeTimeout
+	hasLostBoth := f.peerSilence >= takeoverTimeout && f.storeSilence >= storeTimeout
+	return f.self.Copy.IsContinuous && !f.hasPeerExited && (hasLostBoth || f.hasClaimOutlastedPause && f.peer == nil)
+}
+
+// isOwnClaimWithdrawn reports whether the record is this member's withdrawal of a claim from the last session of its copy.
+func (f facts) isOwnClaimWithdrawn() bool {
+	own := f.self.Copy
+	return f.record.GetIsClaimWithdrawn() && !f.isRecordedPrimary() && f.getRecordedTimeline().GetId() == getTimeline(own).GetId() &&
+		f.record.EndedSessionNumber == own.SessionNumber
+}
+
+// mayTrustCopyAgain reports whether a brief outage has made the copy uncertain, and its primary has then left the record as
+// it is for restartTimeout. That primary has failed or is isolated, as in any other takeover.
+func (f facts) mayTrustCopyAgain() bool {
+	own := f.self.Copy
+	isSessionRecorded := f.getRecordedTimeline().GetId() == getTimeline(own).GetId() && f.record.GetSessionNumber() == own.SessionNumber
+	return own.Standing == standingUncertain && f.isUncertaintyBrief && !f.hasMissedPeer && f.storeSilence < storeTimeout &&
+		f.recordAge >= restartTimeout && (isSessionRecorded || f.isOwnClaimWithdrawn() || f.record != nil && f.isSessionUnrecorded())
 }
 
 func decideWhileWaiting(f facts) action {
@@ -355,6 +380,8 @@ func decideWhileWaiting(f facts) action {
 		return actionMarkUncertain
 	case decidePermission(f) != permissionNone:
 		return actionClaim
+	case f.mayTrustCopyAgain():
+		return actionMarkCurrent
 	case needsRecovery(f):
 		return actionRecover
 	}
@@ -363,6 +390,8 @@ func decideWhileWaiting(f facts) action {
 
 func decideAsCandidate(f facts) action {
 	switch {
+	case f.hasClaimOutlastedPause && decideWhileWaiting(f) == actionMarkUncertain:
+		return actionMarkUncertain
 	case f.getRecordedTimeline().GetId() == f.claimID && !f.self.IsLeaving && (f.self.Copy.Standing != standingUncertain || decidePermission(f) != permissionNone):
 		return actionServe
 	case decideWhileWaiting(f) == actionMarkUncertain:
@@ -403,6 +432,8 @@ func decidePermission(f facts) permission {
 		return permissionUnconditional
 	case f.hasNamesake: // The record may name that machine.
 		return permissionNone
+	case f.isOwnClaimWithdrawn() && own.IsContinuous && !f.mayBeBehindPeer(): // It follows actionMarkCurrent.
+		return permissionIfRecorded
 	case f.isRecordedClaimLate(), f.record.GetIsClaimWithdrawn() && !f.mayResumeAfterWithdrawal():
 		return permissionNone
 	case f.record.GetIsClaimWithdrawn():
@@ -530,5 +561,5 @@ func needsForce(f facts) bool {
 	isIdle := Role(f.self.Role) == RoleWaiting || Role(f.self.Role) == RoleRecovering
 	hasAskedStore := f.record != nil || f.storeSilence >= storeTimeout
 	f.recordAge = restartTimeout
-	return isIdle && f.peerSilence >= takeoverTimeout+fastPollInterval && hasAskedStore && decidePermission(f) == permissionNone
+	return isIdle && f.peerSilence >= takeoverTimeout+fastPollInterval && hasAskedStore && decidePermission(f) == permissionNone && !f.mayTrustCopyAgain()
 }

@@ -145,6 +145,9 @@ func TestDecideAction(t *testing.T) {
 		{"claim has lost", actionWithdraw, []change{viewFromStandby, setRole(RoleCandidate), peerDown, setRecord(firstHistory, 0)}},
 		{"claim needs the store", actionClaim, []change{viewFromStandby, setRole(RoleCandidate), peerDown, storeDown, exitPeer}},
 		{"the primary may go on alone meanwhile", actionMarkUncertain, []change{viewFromStandby, setRole(RoleCandidate), peerDown, storeDown}},
+		{"it may have during a pause", actionMarkUncertain, []change{viewFromStandby, setRole(RoleCandidate), losePeer(0), func(f *facts) {
+			f.record, f.hasClaimOutlastedPause = nil, true
+		}}},
 		{"handover does not", actionServe, []change{viewFromStandby, setRole(RoleCandidate), setPeerRole(RoleWaiting), storeDown}},
 
 		{"restarted primary yields to its standby", actionNone, []change{setRole(RoleWaiting), setPeerRole(RoleWaiting)}},

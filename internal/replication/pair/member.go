@@ -87,7 +87,6 @@ type Member struct {
 	state *pairpb.MemberState
 	// claim is set for a candidate, activity for a primary or a recovering member, and inbound for a standby.
 	claim             claim
-	withdrawnClaim    withdrawnClaim
 	activity          *activity
 	inbound, outbound *link
 	peer              peerState
@@ -95,6 +94,8 @@ type Member struct {
 	// Times are since startTime. runningSince is the end of the last pause.
 	runningSince, lastTickTime             time.Duration
 	lastHeartbeatTime, lastLinkWarningTime time.Duration
+	// briefUncertaintyTime is when the copy was marked as uncertain, or 0 unless facts.isUncertaintyBrief holds.
+	briefUncertaintyTime time.Duration
 	// The counts are of running calls of TakeOver.
 	handoverRequestCount, forceRequestCount int
 	takeoverCount                           int64
@@ -221,13 +222,17 @@ func (m *Member) startAction(next action, f facts) (finish func() error) {
 	case actionClaim:
 		isForced := f.isForced || m.role == RoleCandidate && m.claim.isForced
 		if m.role == RoleWaiting {
-			m.record.openPutTime = f.now
+			m.record.openPutTime, m.claim.startTime = f.now, f.now
 		}
 		m.role = RoleCandidate
-		m.claim = claim{extendHistory(m.state.Copy, cmp.Or(f.claimID, platform.NewID(m.runtime)), m.config.Member, chooseEpoch(f)), f.record, isForced}
+		m.claim = claim{extendHistory(m.state.Copy, cmp.Or(f.claimID, platform.NewID(m.runtime)), m.config.Member, chooseEpoch(f)), f.record, isForced, f.peer == nil, m.claim.startTime}
 	case actionWithdraw:
-		m.withdrawnClaim = withdrawnClaim{f.claimID, f.self.Copy}
 		m.role = RoleWaiting
+		return func() error {
+			return m.changeState(func(state *pairpb.MemberState) {
+				state.WithdrawnClaimId, state.WithdrawnSessionNumber = f.claimID, f.self.Copy.SessionNumber
+			})
+		}
 	case actionServe:
 		return func() error { return m.startTerm(f) }
 	case actionRecover:
@@ -251,7 +256,10 @@ func (m *Member) startAction(next action, f facts) (finish func() error) {
 	case actionMarkStale:
 		return func() error { return m.changeCopy(func(c *pairpb.Copy) { c.Standing = standingStale }) }
 	case actionMarkUncertain:
+		m.briefUncertaintyTime = f.now
 		return func() error { return m.changeCopy(func(c *pairpb.Copy) { c.Standing = standingUncertain }) }
+	case actionMarkCurrent:
+		return func() error { return m.changeCopy(func(c *pairpb.Copy) { c.Standing = standingCurrent }) }
 	}
 	return nil
 }
@@ -268,12 +276,16 @@ func (m *Member) gatherFacts() facts {
 		hasPeerExited: m.peer.hasRefused && !m.peer.hasTimedOut, hasNamesake: m.peer.isNamesake, mayLackPeerState: m.state.MayLackPeerState,
 		hasAnnouncedOutage: m.peer.outageAnnouncedAt != 0 && m.peer.outageAnnouncedAt >= m.peer.confirmedAt,
 	}
+	if m.peer.heardAt > m.briefUncertaintyTime || min(f.peerSilence, f.storeSilence) >= uncertaintyTimeout {
+		m.briefUncertaintyTime = 0
+	}
+	f.isUncertaintyBrief = m.briefUncertaintyTime != 0 && f.self.Copy.IsContinuous
 	if f.record != nil {
 		f.isNewSite = m.record.isNewSite
 		f.recordAge = m.record.lastSeenAt - max(m.record.firstSeenAt, m.peer.heardAt)
 	}
 	if m.role == RoleCandidate {
-		f.claimID = m.claim.history.getLast().Id
+		f.claimID, f.hasClaimOutlastedPause = m.claim.history.getLast().Id, m.claim.isPeerSilent && m.runningSince > m.claim.startTime
 	}
 	if a := m.activity; a != nil {
 		f.isStopping = a.ctx.Err() != nil

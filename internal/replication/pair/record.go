@@ -46,24 +46,23 @@ type claim struct {
 	history history
 	basis   *pairpb.Record
 	// isForced outlasts the administrator's request.
-	isForced bool
-}
-
-// withdrawnClaim is a claim on which the member will never serve, and the copy that it had then.
-type withdrawnClaim struct {
-	id   uint64
-	copy *pairpb.Copy
+	isForced     bool
+	isPeerSilent bool
+	startTime    time.Duration
 }
 
 // getWithdrawalRecord returns nil unless the record has a claim that this member ignores. The former primary yields to
 // that claim, so neither would serve. It requires mu.
 func (m *Member) getWithdrawalRecord() *pairpb.Record {
-	own := m.withdrawnClaim.copy
-	isRecorded := own != nil && history(m.record.value.History).getLast().GetId() == m.withdrawnClaim.id
-	if !isRecorded || len(own.History) == 0 || getTimeline(own).Member == m.config.Member || !m.gatherFacts().isRecordedClaimLate() {
+	claimed := history(m.record.value.History)
+	if len(claimed) < 2 || claimed.getLast().Id != m.state.WithdrawnClaimId {
 		return nil
 	}
-	return &pairpb.Record{History: own.History, EndedSessionNumber: own.SessionNumber, IsClaimWithdrawn: true}
+	previous := claimed[:len(claimed)-1]
+	if previous.getLast().Member == m.config.Member || !m.gatherFacts().isRecordedClaimLate() {
+		return nil
+	}
+	return &pairpb.Record{History: previous, EndedSessionNumber: m.state.WithdrawnSessionNumber, IsClaimWithdrawn: true}
 }
 
 // getDesiredRecord returns what this member has to put over the known record, or nil. It requires mu.

@@ -137,6 +137,7 @@ func (m *Member) startTerm(f facts) error {
 				state.AloneTime = m.runtime.Now().UnixNano()
 			}
 			beginTimeline(state, m.claim.history, standingSole)
+			state.WithdrawnClaimId = 0
 			if !state.MayLackPeerState {
 				state.SplitTime = 0
 				if f.peer == nil && !hasPeerStoppedServing(f) {
@@ -200,7 +201,6 @@ func (m *Member) startTerm(f facts) error {
 	}
 	m.update(func() {
 		m.termCount++
-		m.withdrawnClaim = withdrawnClaim{}
 		m.areFilesMerged = false
 	})
 	if predecessor := getTimeline(f.self.Copy).GetMember(); predecessor != "" && predecessor != m.config.Member {

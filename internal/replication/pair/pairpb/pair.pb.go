@@ -582,8 +582,11 @@ type MemberState struct {
 	AlonePosition uint64 `protobuf:"varint,22,opt,name=alone_position,json=alonePosition,proto3" json:"alone_position,omitempty"`
 	// The identity of the file disk-identity, which differs in a copy of the state directory, or empty.
 	IdentityFileId string `protobuf:"bytes,23,opt,name=identity_file_id,json=identityFileId,proto3" json:"identity_file_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The timeline of the last claim on which the member will never serve, and the session number that its copy had then.
+	WithdrawnClaimId       uint64 `protobuf:"fixed64,24,opt,name=withdrawn_claim_id,json=withdrawnClaimId,proto3" json:"withdrawn_claim_id,omitempty"`
+	WithdrawnSessionNumber uint64 `protobuf:"varint,25,opt,name=withdrawn_session_number,json=withdrawnSessionNumber,proto3" json:"withdrawn_session_number,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
@@ -684,6 +687,20 @@ func (x *MemberState) GetIdentityFileId() string {
 		return x.IdentityFileId
 	}
 	return ""
+}
+
+func (x *MemberState) GetWithdrawnClaimId() uint64 {
+	if x != nil {
+		return x.WithdrawnClaimId
+	}
+	return 0
+}
+
+func (x *MemberState) GetWithdrawnSessionNumber() uint64 {
+	if x != nil {
+		return x.WithdrawnSessionNumber
+	}
+	return 0
 }
 
 // Record is the object pairs/<site>.
@@ -1307,7 +1324,7 @@ const file_pair_proto_rawDesc = "" +
 	"\x13last_served_session\x18\n" +
 	" \x01(\v2\x14.sitefs.pair.SessionR\x11lastServedSession\x12$\n" +
 	"\x0enext_record_id\x18\a \x01(\x04R\fnextRecordId\x12#\n" +
-	"\ris_continuous\x18\b \x01(\bR\fisContinuous\"\x88\x03\n" +
+	"\ris_continuous\x18\b \x01(\bR\fisContinuous\"\xf0\x03\n" +
 	"\vMemberState\x12.\n" +
 	"\x13uses_alternate_slot\x18\x01 \x01(\bR\x11usesAlternateSlot\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\tR\x06diskId\x12%\n" +
@@ -1320,7 +1337,9 @@ const file_pair_proto_rawDesc = "" +
 	"\n" +
 	"alone_time\x18\x15 \x01(\x03R\taloneTime\x12%\n" +
 	"\x0ealone_position\x18\x16 \x01(\x04R\ralonePosition\x12(\n" +
-	"\x10identity_file_id\x18\x17 \x01(\tR\x0eidentityFileId\"\xd6\x01\n" +
+	"\x10identity_file_id\x18\x17 \x01(\tR\x0eidentityFileId\x12,\n" +
+	"\x12withdrawn_claim_id\x18\x18 \x01(\x06R\x10withdrawnClaimId\x128\n" +
+	"\x18withdrawn_session_number\x18\x19 \x01(\x04R\x16withdrawnSessionNumber\"\xd6\x01\n" +
 	"\x06Record\x12/\n" +
 	"\ahistory\x18\x01 \x03(\v2\x15.sitefs.pair.TimelineR\ahistory\x12%\n" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12\x14\n" +
