@@ -123,3 +123,38 @@ func TestMergedDraftIsNoBaseOfItsSuccessor(t *testing.T) {
 		})
 	}
 }
+
+// remoteChanges are changes of f by B while A has flushed an update, with what f must hold after A's rollback.
+var remoteChanges = []struct{ script, check string }{
+	{"B write f:tag tagged", "B read f => 0123456789; B read f:tag => tagged"},
+	{"B read f; wait 1m; B write f edited", "B read f => edited"},
+}
+
+func TestRollbackReplacesADraftThatWasPublishedOverARemoteChange(t *testing.T) {
+	for _, change := range remoteChanges {
+		for _, rollback := range []string{"A write-at h 0 01; A close h", "A write-at h 0 01; A flush h; A close h", "A write-at h 0 01; A flush h"} {
+			t.Run(change.script+", "+rollback, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					c := startCluster(t, true)
+					c.runScript(hiddenFlushScript + "; " + change.script + "; sync; A back-up; A partition; wait 1s; " + rollback)
+					runOnBackup(c, "A restore; A heal; A wait-ready")
+					c.runScript("sync; " + change.check)
+				})
+			})
+		}
+	}
+}
+
+func TestOldDiskDoesNotPublishADraftThatWasRolledBackAfterARemoteChange(t *testing.T) {
+	for _, change := range remoteChanges {
+		for _, restore := range []string{"restore", "restore-without-index"} {
+			t.Run(change.script+", "+restore, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					c := startCluster(t, true)
+					c.runScript(hiddenFlushScript + "; " + change.script + "; sync; A write-at h 0 01; A close h; sync")
+					c.runScript("A " + restore + "; A wait-ready; sync; " + change.check)
+				})
+			})
+		}
+	}
+}

@@ -144,6 +144,11 @@ func (c *cluster) parseContent(expression string) (data []byte) {
 		c.expressions[sha256.Sum256(output.Bytes())] = expression
 		return output.Bytes()
 	}
+	if digits, isHex := strings.CutPrefix(expression, "hex:"); isHex {
+		data, _ = hex.DecodeString(digits)
+		c.expressions[sha256.Sum256(data)] = expression
+		return data
+	}
 	for term := range strings.SplitSeq(expression, "+") {
 		label, size, isRandom := strings.Cut(term, "*")
 		part := []byte(label)

@@ -11,7 +11,7 @@ import (
 // journal cannot publish an earlier state without that relation being known.
 //
 // The IDs of a series are odd. A state that is merged with another site's change has the next ID, which is even and
-// belongs to no series, because a later state may lack that change.
+// is no base of a later state, because that may lack the change.
 const (
 	draftSaveIDStep = 1 << 40
 	// maxDraftSeriesLength is half the number of save IDs with that step, which makes their order unambiguous.
@@ -42,12 +42,26 @@ func ContinuesDraft(later, earlier *record.Version, earlierSeriesIDs ...uint64) 
 	if !IsLive(later) || !IsLive(earlier) || later.ConflictOf != "" || earlier.ConflictOf != "" {
 		return false
 	}
+	return later.SaveId != earlier.SaveId && isAtOrAfterState(later.SaveId, earlier.SaveId, earlierSeriesIDs)
+}
+
+// ReplacesDraftData is ContinuesDraft for only the data of earlier. It also holds if later is a merged state, or if earlier
+// has that data with other named streams.
+func ReplacesDraftData(later, earlier *record.Version, earlierSeriesIDs ...uint64) bool {
+	if !IsLive(later) || !IsLive(earlier) || later.ConflictOf != "" || earlier.ConflictOf != "" {
+		return false
+	}
+	unmergedSaveID := (later.SaveId - 1) | 1
+	return GetDataID(later) != GetDataID(earlier) && isAtOrAfterState(unmergedSaveID, GetDataID(earlier), earlierSeriesIDs)
+}
+
+// isAtOrAfterState reports whether the state with laterID and earlierSeriesIDs is that with earlierID, or has replaced it.
+func isAtOrAfterState(laterID, earlierID uint64, earlierSeriesIDs []uint64) bool {
 	isAtOrAfterEarlier := func(saveID uint64) bool {
-		distance := saveID - earlier.SaveId
+		distance := saveID - earlierID
 		return distance%draftSaveIDStep == 0 && distance/draftSaveIDStep < maxDraftSeriesLength
 	}
-	isSameSeries := later.SaveId%2 == 1 && isAtOrAfterEarlier(later.SaveId)
-	return later.SaveId != earlier.SaveId && (isSameSeries || slices.ContainsFunc(earlierSeriesIDs, isAtOrAfterEarlier))
+	return laterID%2 == 1 && isAtOrAfterEarlier(laterID) || slices.ContainsFunc(earlierSeriesIDs, isAtOrAfterEarlier)
 }
 
 // ListEarlierSeriesIDs returns record.Draft.earlier_series_ids for next, which replaces previous. previous may be nil.

@@ -93,6 +93,9 @@ func (b *branch) recordDraft(c *commit, exclusions []*exclusion) error {
 		if draft.IsDataModified && deferred.draftDescriptor != nil {
 			draft.DeferredDescriptor, draft.InterimDescriptor = deferred.draftDescriptor, deferred.interimDescriptor
 		}
+		if draft.IsDataModified {
+			draft.DatabaseDataIds = v.listDatabaseDataIDs(file, author.client)
+		}
 		t.putRecord(makeLocalKey(flushedTable, draft.Id), draft)
 		t.onCommit(func() {
 			v.config.Cache.Retain(draft.Version.Content)

@@ -36,6 +36,7 @@ func (v *Volume) loadInterruptedSaves() (err error) {
 		return err
 	}
 	v.loadedDrafts, err = v.listDrafts(flushedTable)
+	v.hasUnrecoveredDrafts.Store(true)
 	for _, draft := range slices.Concat(v.loadedDeletes, v.loadedDrafts) {
 		v.config.Cache.Retain(draft.Version.Content)
 	}
@@ -49,6 +50,7 @@ func (v *Volume) loadInterruptedSaves() (err error) {
 // continues. Call it once before serving clients, when the index is at least as new as it was then.
 func (v *Volume) RecoverFlushedDrafts() error {
 	defer func() { v.loadedDrafts = nil }()
+	defer v.hasUnrecoveredDrafts.Store(false)
 	// The draft of a file that was being recreated has named streams but none of its data. Only its handles continue it.
 	isRecreation := func(draft *record.Draft) bool {
 		return slices.ContainsFunc(v.loadedDeletes, func(deleted *record.Draft) bool { return deleted.Id == draft.Version.Metadata.GetFileId() })
@@ -125,7 +127,7 @@ func (t *transaction) recoverDraft(draft *record.Draft) error {
 		return err
 	}
 	shown := found.shown
-	if namespace.ContinuesDraft(namespace.GetLastLive(shown.Version), version) {
+	if last := namespace.GetLastLive(shown.Version); namespace.ContinuesDraft(last, version) || namespace.ReplacesDraftData(last, version) {
 		return nil
 	}
 	if found.name != version.Name {
@@ -157,10 +159,20 @@ func (v *Volume) mayEndDraft(shown replica.Node, draft *record.Draft) bool {
 // copy of the journal has published. Otherwise it returns draft.
 func (t *transaction) rebaseOnPublishedState(key namespace.Key, draft *record.Draft) (*record.Draft, error) {
 	shown, err := t.Lookup(key)
-	if err != nil || !namespace.ContinuesDraft(draft.Version, shown.Version, draft.EarlierSeriesIds...) {
-		return draft, err
+	if err != nil {
+		return nil, err
 	}
 	rebased := copyDraft(draft)
+	if !namespace.ContinuesDraft(draft.Version, shown.Version, draft.EarlierSeriesIds...) {
+		if !t.isRecovery || !namespace.ReplacesDraftData(draft.Version, shown.Version, draft.EarlierSeriesIds...) {
+			return draft, nil
+		}
+		// shown has the data of that state, and named streams that draft may lack.
+		base := &record.Version{SaveId: namespace.GetDataID(shown.Version), Streams: draft.Base.GetStreams(), Metadata: shown.Version.Metadata}
+		if rebased.Version, err = t.mergeWithShown(decodeClient(draft.Client), key.DirectoryID, base, draft.Version, shown.Version); rebased.Version == nil {
+			return draft, err
+		}
+	}
 	rebased.Base, rebased.FirstBase, rebased.IsNew, rebased.IsDataModified = shown.Version, nil, false, true
 	return rebased, nil
 }

@@ -175,6 +175,7 @@ func (c *commit) describeDraft(h *fileHandle, sealed *record.Version, changesDat
 	// The save ID and time are fixed here, so that recovery repeats the same save.
 	sealed.SaveId, sealed.SaveTime = draft.Id, max(v.now().UnixNano(), b.base.version.GetSaveTime()+1)
 	draft.EarlierSeriesIds = namespace.ListEarlierSeriesIDs(b.flushed, sealed)
+	draft.ReplacesFlushedData = b.flushed.GetIsDataModified() || b.flushed.GetReplacesFlushedData()
 	b.planSave(sealed.SaveId, c.session)
 	sealed.User, sealed.Author = client.User, namespace.NewAuthor(client.User, client.GUID, v.config.Replica.Site())
 	if !draft.IsDataModified {

@@ -94,3 +94,16 @@ func (t *transaction) saveStreamsToCopy(key namespace.Key, draft *record.Draft, 
 	}
 	return false, nil
 }
+
+// repeatShown returns what to save for local, the last state of draft, if that adds nothing to shown. Another copy of the
+// journal may publish the data of an earlier state, and only a version with a later save ID replaces that. It returns nil
+// if there was no such data, or shown is another file.
+func repeatShown(draft *record.Draft, local, shown *record.Version) *record.Version {
+	if !draft.ReplacesFlushedData || draft.IsDataModified || !namespace.IsLive(shown) || shown.ConflictOf != "" || !merge.IsSameDocument(shown.Metadata, draft.Base.GetMetadata()) {
+		return nil
+	}
+	return &record.Version{
+		SaveId: GetMergedSaveID(local), SaveTime: local.SaveTime, User: local.User, Name: shown.Name, Metadata: merge.CopyMetadata(shown.Metadata),
+		Author: namespace.GetAuthor(shown), DataId: namespace.GetDataID(shown), LineId: shown.LineId, Content: shown.Content, Streams: shown.Streams,
+	}
+}

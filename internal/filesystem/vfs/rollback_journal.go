@@ -85,7 +85,8 @@ func (h *fileHandle) flushEarlierTransactions() {
 }
 
 // flushEndingTransaction precedes the removal, truncation or zeroing of a journal. The database's draft may
-// have a part of the transaction, so it gets the rest. The caller holds no lock.
+// have a part of the transaction, so it gets the rest. It gets a new save ID in any case, because another copy of the
+// gateway's journal would publish the present one as an interrupted transaction. The caller holds no lock.
 func (h *fileHandle) flushEndingTransaction(ctx context.Context) {
 	if !isRollbackJournal(h.openedKey) || h.getStream() != "" {
 		return
@@ -95,13 +96,18 @@ func (h *fileHandle) flushEndingTransaction(ctx context.Context) {
 		return
 	}
 	defer database.operationLock.Release()
+	needsNewSaveID := false
 	for _, b := range database.listDirtyBranches() {
 		if draft, _ := b.getDraft(); draft != nil {
 			database.mu.Lock()
 			s := b.findDeviceSession("", h.client)
+			needsNewSaveID = needsNewSaveID || draft.UsesJournal && !s.isDirty()
 			database.mu.Unlock()
 			_ = s.commitWrites(ctx, commitAsDraft) // The next flush or close gets the same error.
 		}
+	}
+	if needsNewSaveID {
+		_ = database.refreshDrafts() // The draft keeps its data. A full journal must not fail the commit.
 	}
 }
 
@@ -190,7 +196,7 @@ func (n *node) hasUnpublishedData() bool {
 // recordJournalWriter runs when h opens the rollback journal at key for writing. Its device then has exclusive use of
 // both files, although it may have sent no lock.
 func (h *fileHandle) recordJournalWriter(key namespace.Key) {
-	database := h.volume.findFile(namespace.Key{DirectoryID: key.DirectoryID, Name: strings.TrimSuffix(key.Name, rollbackJournalSuffix)})
+	database := h.volume.findFile(getDatabaseKey(key))
 	if !database.hasWriter(h.client) {
 		return
 	}

@@ -21,6 +21,7 @@ func copyDraft(draft *record.Draft) *record.Draft {
 		Base: draft.Base, WasBaseRecent: draft.WasBaseRecent, IsNew: draft.IsNew, IsDataModified: draft.IsDataModified, KeptBytes: draft.KeptBytes,
 		WasTruncated: draft.WasTruncated, HasUnloadedWrites: draft.HasUnloadedWrites, IsLocked: draft.IsLocked, UsesJournal: draft.UsesJournal,
 		OverwrittenRanges: draft.OverwrittenRanges, ReadRanges: draft.ReadRanges, StreamWrites: draft.StreamWrites, EarlierSeriesIds: draft.EarlierSeriesIds,
+		ReplacesFlushedData: draft.ReplacesFlushedData, DatabaseDataIds: draft.DatabaseDataIds,
 	}
 }
 
@@ -125,6 +126,11 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 		return nil, err
 	}
 	if isRedundant, err := t.isRedundantWrite(draft, shown.Version); isRedundant || err != nil {
+		if err == nil && draft.ReplacesFlushedData && namespace.IsLive(shown.Version) { // See repeatShown.
+			unmodified := copyDraft(draft)
+			unmodified.IsDataModified = false
+			_, err = t.saveFile(unmodified)
+		}
 		return &snapshot{version: draft.Base}, err
 	}
 	if isUndo, err := t.isOutdatedUndo(draft, shown.Version); err != nil {
@@ -143,7 +149,10 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 	}
 	merged := version
 	if !draft.IsNew && !isSameVersion(draft.Base, shown.Version) {
-		if merged, err = t.mergeWithShown(decodeClient(draft.Client), key.DirectoryID, draft.Base, version, shown.Version); merged == nil {
+		if merged, err = t.mergeWithShown(decodeClient(draft.Client), key.DirectoryID, draft.Base, version, shown.Version); merged == nil && err == nil {
+			merged = repeatShown(draft, version, shown.Version)
+		}
+		if merged == nil {
 			return &snapshot{version: version}, err
 		}
 	}
@@ -153,6 +162,9 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 		saved, err := t.SaveEdit(key.DirectoryID, merged, opened, t.NewAuthor(save.client.User, save.client.GUID))
 		t.RecordDraftOrigin(saved, draft, t.isRecovery)
 		t.markSaveByFormerPath(key, saved)
+		if err == nil {
+			err = t.trackHotJournal(key, draft, saved)
+		}
 		return saved, err
 	})
 	if merged != version {

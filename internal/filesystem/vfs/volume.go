@@ -119,10 +119,13 @@ type Volume struct {
 	// loadedDrafts and loadedDeletes are the records of flushedTable and deletedTable until their recovery.
 	loadedDrafts, loadedDeletes []*record.Draft
 	recovery                    recoveryState
+	// hasUnrecoveredDrafts is set until RecoverFlushedDrafts has returned.
+	hasUnrecoveredDrafts atomic.Bool
 	// unrecoveredSaves holds those that a full disk has kept from being recovered.
 	unrecoveredSaves *timerQueue[interruptedSave]
 	// pendingUndoIDs holds the data IDs of those that undo a delete.
 	pendingUndoIDs  sync.Map
+	hotJournals     hotJournalTracker
 	arrivals        *arrivalTable
 	counters        counters
 	prefetcher      *prefetch.Scheduler
@@ -166,6 +169,7 @@ func New(config Config) (*Volume, error) {
 		files:            map[uint64]map[string][]*node{},
 		directories:      map[uint64]*node{},
 		branchTimers:     newTimerQueue[*branch](config.Runtime, openfile.IdleInterval),
+		hotJournals:      hotJournalTracker{checks: newTimerQueue[namespace.Key](config.Runtime, hotJournalCheckDelay)},
 		arrivals:         newArrivalTable(config.Runtime),
 		prefetchRetries:  newTimerQueue[namespace.Key](config.Runtime, prefetchRetryInterval),
 	}
@@ -173,7 +177,7 @@ func New(config Config) (*Volume, error) {
 	v.lifetime, v.stopLifetime = config.Runtime.WithCancel(context.Background())
 	v.prefetcher = prefetch.NewScheduler(v.lifetime, config.Runtime, v.background, v.fetchHead)
 	v.missPrefetcher = prefetch.NewEngine(config.Runtime, prefetchSource{v}, config.Cache, config.Cache.Statistics().MaxCacheBytes)
-	for _, step := range []func() error{v.loadAliases, v.loadKeptDirectories, v.loadLocks, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadOpenFiles, v.loadReviews, v.recordUncleanRestart} {
+	for _, step := range []func() error{v.loadAliases, v.loadKeptDirectories, v.loadLocks, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadHotJournals, v.loadOpenFiles, v.loadReviews, v.recordUncleanRestart} {
 		if err := step(); err != nil {
 			v.stopLifetime()
 			return nil, fmt.Errorf("open volume: %w", err)
@@ -182,6 +186,7 @@ func New(config Config) (*Volume, error) {
 	config.Replica.Subscribe(v.advanceTimesForLateArrivals)
 	config.Replica.Subscribe(v.applyRemoteEvents)
 	config.Replica.Subscribe(v.scheduleDirectoryChecks)
+	config.Replica.Subscribe(v.scheduleHotJournalChecks)
 	return v, nil
 }
 
@@ -198,6 +203,7 @@ func (v *Volume) Run(ctx context.Context) error {
 		func(ctx context.Context) error { return v.reviews.comparing.run(ctx, v.runReview) },
 		func(ctx context.Context) error { return v.reviews.delayed.run(ctx, v.runReview) },
 		func(ctx context.Context) error { return v.directoryChecks.run(ctx, v.checkRemovedDirectory) },
+		func(ctx context.Context) error { return v.hotJournals.checks.run(ctx, v.checkHotJournal) },
 		v.missPrefetcher.Run, v.scheduleAllDirectoryChecks,
 		v.markRunning, v.resumePrefetches, v.expireRecords, v.resendLoadRecords)
 	v.stopLifetime()

@@ -26,6 +26,22 @@ func FindSharedDraft(queue []*record.Change, stored *record.Version) *record.Ver
 	return nil
 }
 
+// FindSharedDraftData is FindSharedDraft for states that have been merged with other changes. It returns the data ID
+// of the earlier state, or 0.
+func FindSharedDraftData(queue []*record.Change, stored *record.Version) uint64 {
+	stored = namespace.GetLastLive(stored)
+	for _, change := range queue {
+		switch file := change.GetFile(); {
+		case file.IsMetadataOnly || file.IsConflictCopy:
+		case namespace.ReplacesDraftData(file.Version, stored, file.EarlierSeriesIds...):
+			return namespace.GetDataID(stored)
+		case namespace.ReplacesDraftData(stored, file.Version):
+			return namespace.GetDataID(file.Version)
+		}
+	}
+	return 0
+}
+
 // SetSharedDraft makes shared, a result of FindSharedDraft, the base for the merges of the queue that starts with first.
 func (r *Reconciliation) SetSharedDraft(first *record.Change, shared *record.Version) {
 	file := r.Modify(first).GetFile()

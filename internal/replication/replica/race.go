@@ -31,6 +31,8 @@ func FindRace(queue []*record.Change, entry *record.Entry) (race merge.Race, exi
 	}
 	if shared := FindSharedDraft(queue, head); shared != nil {
 		race.Base = describeState(shared)
+	} else if dataID := FindSharedDraftData(queue, head); dataID != 0 {
+		race.Base.DataID = dataID
 	}
 	// The remote change may build on a save of queue whose put this gateway has not seen succeed.
 	for _, change := range queue {

@@ -92,6 +92,10 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 		r.Retire(queue...)
 		return nil, nil
 	}
+	if u.config.IsNameHeld != nil && u.config.IsNameHeld(r.View, u.task.key) {
+		u.scheduler.wakeAfter(u.task.job, temporaryTimerResolution)
+		return nil, nil
+	}
 	if u.bypassFailedPrerequisite(r, queue) {
 		return replan, nil
 	}

@@ -30,6 +30,7 @@ func (u *upload) verifyNotStored(queue []*record.Change, entry *record.Entry) er
 	first := queue[0].GetFile()
 	versionCount, hasReachedBase, isOutdatedDraft := 0, false, false
 	var sharedDraft *record.Version
+	var sharedDataID uint64
 	for stored, err := range history.ReadEntries(u.runContext, u.config.Runtime, u.config.Store, u.task.key, entry.VersionId) {
 		if errors.Is(err, record.ErrCorrupt) {
 			continue
@@ -51,6 +52,7 @@ func (u *upload) verifyNotStored(queue []*record.Change, entry *record.Entry) er
 		}
 		for _, version := range slices.Concat([]*record.Version{header.Head}, header.History) {
 			sharedDraft = cmp.Or(sharedDraft, replica.FindSharedDraft(queue, version))
+			sharedDataID = cmp.Or(sharedDataID, replica.FindSharedDraftData(queue, version))
 			isOutdatedDraft = isOutdatedDraft || replica.EndsWithOutdatedDraft(queue, version)
 		}
 		versionCount++
@@ -64,6 +66,9 @@ func (u *upload) verifyNotStored(queue []*record.Change, entry *record.Entry) er
 	}
 	u.isHistoryIncomplete = !hasReachedBase
 	u.lastVerifiedID = queue[len(queue)-1].Id
+	if sharedDraft == nil && sharedDataID != 0 {
+		sharedDraft = &record.Version{SaveId: sharedDataID, Streams: first.BaseStreams}
+	}
 	if sharedDraft == nil && !isOutdatedDraft {
 		return nil
 	}

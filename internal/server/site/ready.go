@@ -32,6 +32,7 @@ func (s *Site) WaitReady(ctx context.Context) error {
 		return nil
 	}
 	defer s.Volume.SuspendGrace()
+	defer s.Volume.RemoveOutdatedJournals(ctx)
 	return s.waitForRacingSaves(ctx)
 }
 

@@ -112,6 +112,6 @@ func (s *Site) findStoredDraft(ctx context.Context, draft *record.Draft) (isStor
 	timeline, err := s.History.ReadTimeline(ctx, entry, time.Unix(0, draft.Version.SaveTime-1))
 	return slices.ContainsFunc(timeline.Versions, func(version history.Version) bool {
 		return version.SaveId == draft.Version.SaveId || version.SaveId == vfs.GetMergedSaveID(draft.Version) ||
-			namespace.ContinuesDraft(version.Version, draft.Version)
+			namespace.ContinuesDraft(version.Version, draft.Version) || namespace.ReplacesDraftData(version.Version, draft.Version)
 	}), err
 }

@@ -382,8 +382,12 @@ type Draft struct {
 	StreamWrites []*StreamWrite `protobuf:"bytes,95,rep,name=stream_writes,json=streamWrites,proto3" json:"stream_writes,omitempty"`
 	// The last save ID of each earlier series of this draft. See namespace.DraftSeries.
 	EarlierSeriesIds []uint64 `protobuf:"fixed64,140,rep,packed,name=earlier_series_ids,json=earlierSeriesIds,proto3" json:"earlier_series_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An earlier state of this draft had modified data.
+	ReplacesFlushedData bool `protobuf:"varint,141,opt,name=replaces_flushed_data,json=replacesFlushedData,proto3" json:"replaces_flushed_data,omitempty"`
+	// In the rollback journal of an open SQLite transaction: the data IDs of the versions on which its client writes the database.
+	DatabaseDataIds []uint64 `protobuf:"fixed64,142,rep,packed,name=database_data_ids,json=databaseDataIds,proto3" json:"database_data_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Draft) Reset() {
@@ -570,6 +574,74 @@ func (x *Draft) GetEarlierSeriesIds() []uint64 {
 	return nil
 }
 
+func (x *Draft) GetReplacesFlushedData() bool {
+	if x != nil {
+		return x.ReplacesFlushedData
+	}
+	return false
+}
+
+func (x *Draft) GetDatabaseDataIds() []uint64 {
+	if x != nil {
+		return x.DatabaseDataIds
+	}
+	return nil
+}
+
+// HotJournal is a rollback journal that this gateway has published in the middle of its transaction.
+type HotJournal struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	DataId uint64                 `protobuf:"fixed64,1,opt,name=data_id,json=dataId,proto3" json:"data_id,omitempty"`
+	// The data of the database to which the journal applies.
+	DatabaseDataIds []uint64 `protobuf:"fixed64,2,rep,packed,name=database_data_ids,json=databaseDataIds,proto3" json:"database_data_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HotJournal) Reset() {
+	*x = HotJournal{}
+	mi := &file_local_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotJournal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotJournal) ProtoMessage() {}
+
+func (x *HotJournal) ProtoReflect() protoreflect.Message {
+	mi := &file_local_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotJournal.ProtoReflect.Descriptor instead.
+func (*HotJournal) Descriptor() ([]byte, []int) {
+	return file_local_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HotJournal) GetDataId() uint64 {
+	if x != nil {
+		return x.DataId
+	}
+	return 0
+}
+
+func (x *HotJournal) GetDatabaseDataIds() []uint64 {
+	if x != nil {
+		return x.DatabaseDataIds
+	}
+	return nil
+}
+
 // StreamWrite describes a device's last flush of a named stream to the check for stale saves.
 type StreamWrite struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -593,7 +665,7 @@ type StreamWrite struct {
 
 func (x *StreamWrite) Reset() {
 	*x = StreamWrite{}
-	mi := &file_local_proto_msgTypes[5]
+	mi := &file_local_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +677,7 @@ func (x *StreamWrite) String() string {
 func (*StreamWrite) ProtoMessage() {}
 
 func (x *StreamWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[5]
+	mi := &file_local_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +690,7 @@ func (x *StreamWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamWrite.ProtoReflect.Descriptor instead.
 func (*StreamWrite) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{5}
+	return file_local_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StreamWrite) GetName() string {
@@ -694,7 +766,7 @@ type VacatedName struct {
 
 func (x *VacatedName) Reset() {
 	*x = VacatedName{}
-	mi := &file_local_proto_msgTypes[6]
+	mi := &file_local_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +778,7 @@ func (x *VacatedName) String() string {
 func (*VacatedName) ProtoMessage() {}
 
 func (x *VacatedName) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[6]
+	mi := &file_local_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +791,7 @@ func (x *VacatedName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VacatedName.ProtoReflect.Descriptor instead.
 func (*VacatedName) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{6}
+	return file_local_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VacatedName) GetTime() int64 {
@@ -789,7 +861,7 @@ type SaveReview struct {
 
 func (x *SaveReview) Reset() {
 	*x = SaveReview{}
-	mi := &file_local_proto_msgTypes[7]
+	mi := &file_local_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +873,7 @@ func (x *SaveReview) String() string {
 func (*SaveReview) ProtoMessage() {}
 
 func (x *SaveReview) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[7]
+	mi := &file_local_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +886,7 @@ func (x *SaveReview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveReview.ProtoReflect.Descriptor instead.
 func (*SaveReview) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{7}
+	return file_local_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SaveReview) GetSaveId() uint64 {
@@ -941,7 +1013,7 @@ type DirectoryAlias struct {
 
 func (x *DirectoryAlias) Reset() {
 	*x = DirectoryAlias{}
-	mi := &file_local_proto_msgTypes[8]
+	mi := &file_local_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1025,7 @@ func (x *DirectoryAlias) String() string {
 func (*DirectoryAlias) ProtoMessage() {}
 
 func (x *DirectoryAlias) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[8]
+	mi := &file_local_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1038,7 @@ func (x *DirectoryAlias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryAlias.ProtoReflect.Descriptor instead.
 func (*DirectoryAlias) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{8}
+	return file_local_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DirectoryAlias) GetTime() int64 {
@@ -1031,7 +1103,7 @@ type AliasOpenFile struct {
 
 func (x *AliasOpenFile) Reset() {
 	*x = AliasOpenFile{}
-	mi := &file_local_proto_msgTypes[9]
+	mi := &file_local_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1115,7 @@ func (x *AliasOpenFile) String() string {
 func (*AliasOpenFile) ProtoMessage() {}
 
 func (x *AliasOpenFile) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[9]
+	mi := &file_local_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1128,7 @@ func (x *AliasOpenFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AliasOpenFile.ProtoReflect.Descriptor instead.
 func (*AliasOpenFile) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{9}
+	return file_local_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AliasOpenFile) GetClient() *ClientIdentity {
@@ -1100,7 +1172,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_local_proto_msgTypes[10]
+	mi := &file_local_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1184,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[10]
+	mi := &file_local_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1197,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{10}
+	return file_local_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pin) GetDirectoryId() uint64 {
@@ -1184,7 +1256,7 @@ type PinReservation struct {
 
 func (x *PinReservation) Reset() {
 	*x = PinReservation{}
-	mi := &file_local_proto_msgTypes[11]
+	mi := &file_local_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1268,7 @@ func (x *PinReservation) String() string {
 func (*PinReservation) ProtoMessage() {}
 
 func (x *PinReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[11]
+	mi := &file_local_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1281,7 @@ func (x *PinReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinReservation.ProtoReflect.Descriptor instead.
 func (*PinReservation) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{11}
+	return file_local_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PinReservation) GetUser() string {
@@ -1243,7 +1315,7 @@ type PinList struct {
 
 func (x *PinList) Reset() {
 	*x = PinList{}
-	mi := &file_local_proto_msgTypes[12]
+	mi := &file_local_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1327,7 @@ func (x *PinList) String() string {
 func (*PinList) ProtoMessage() {}
 
 func (x *PinList) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[12]
+	mi := &file_local_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1340,7 @@ func (x *PinList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinList.ProtoReflect.Descriptor instead.
 func (*PinList) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{12}
+	return file_local_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PinList) GetPins() []*Pin {
@@ -1308,7 +1380,7 @@ const file_local_proto_rawDesc = "" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1a\n" +
 	"\bdocument\x18< \x01(\tR\bdocument\x12$\n" +
-	"\x0eearly_save_ids\x18= \x03(\x06R\fearlySaveIds\"\xae\a\n" +
+	"\x0eearly_save_ids\x18= \x03(\x06R\fearlySaveIds\"\x90\b\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x120\n" +
@@ -1334,8 +1406,14 @@ const file_local_proto_rawDesc = "" +
 	"\tis_locked\x18^ \x01(\bR\bisLocked\x12!\n" +
 	"\fuses_journal\x18` \x01(\bR\vusesJournal\x12?\n" +
 	"\rstream_writes\x18_ \x03(\v2\x1a.sitefs.record.StreamWriteR\fstreamWrites\x12-\n" +
-	"\x12earlier_series_ids\x18\x8c\x01 \x03(\x06R\x10earlierSeriesIdsJ\x04\b\t\x10\n" +
-	"\"\x95\x02\n" +
+	"\x12earlier_series_ids\x18\x8c\x01 \x03(\x06R\x10earlierSeriesIds\x123\n" +
+	"\x15replaces_flushed_data\x18\x8d\x01 \x01(\bR\x13replacesFlushedData\x12+\n" +
+	"\x11database_data_ids\x18\x8e\x01 \x03(\x06R\x0fdatabaseDataIdsJ\x04\b\t\x10\n" +
+	"\"Q\n" +
+	"\n" +
+	"HotJournal\x12\x17\n" +
+	"\adata_id\x18\x01 \x01(\x06R\x06dataId\x12*\n" +
+	"\x11database_data_ids\x18\x02 \x03(\x06R\x0fdatabaseDataIds\"\x95\x02\n" +
 	"\vStreamWrite\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12&\n" +
@@ -1420,45 +1498,46 @@ func file_local_proto_rawDescGZIP() []byte {
 	return file_local_proto_rawDescData
 }
 
-var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_local_proto_goTypes = []any{
 	(*ClientIdentity)(nil), // 0: sitefs.record.ClientIdentity
 	(*NameState)(nil),      // 1: sitefs.record.NameState
 	(*BaseLoss)(nil),       // 2: sitefs.record.BaseLoss
 	(*HeldLock)(nil),       // 3: sitefs.record.HeldLock
 	(*Draft)(nil),          // 4: sitefs.record.Draft
-	(*StreamWrite)(nil),    // 5: sitefs.record.StreamWrite
-	(*VacatedName)(nil),    // 6: sitefs.record.VacatedName
-	(*SaveReview)(nil),     // 7: sitefs.record.SaveReview
-	(*DirectoryAlias)(nil), // 8: sitefs.record.DirectoryAlias
-	(*AliasOpenFile)(nil),  // 9: sitefs.record.AliasOpenFile
-	(*Pin)(nil),            // 10: sitefs.record.Pin
-	(*PinReservation)(nil), // 11: sitefs.record.PinReservation
-	(*PinList)(nil),        // 12: sitefs.record.PinList
-	(*Version)(nil),        // 13: sitefs.record.Version
-	(*LoadRecord)(nil),     // 14: sitefs.record.LoadRecord
-	(*FileName)(nil),       // 15: sitefs.record.FileName
+	(*HotJournal)(nil),     // 5: sitefs.record.HotJournal
+	(*StreamWrite)(nil),    // 6: sitefs.record.StreamWrite
+	(*VacatedName)(nil),    // 7: sitefs.record.VacatedName
+	(*SaveReview)(nil),     // 8: sitefs.record.SaveReview
+	(*DirectoryAlias)(nil), // 9: sitefs.record.DirectoryAlias
+	(*AliasOpenFile)(nil),  // 10: sitefs.record.AliasOpenFile
+	(*Pin)(nil),            // 11: sitefs.record.Pin
+	(*PinReservation)(nil), // 12: sitefs.record.PinReservation
+	(*PinList)(nil),        // 13: sitefs.record.PinList
+	(*Version)(nil),        // 14: sitefs.record.Version
+	(*LoadRecord)(nil),     // 15: sitefs.record.LoadRecord
+	(*FileName)(nil),       // 16: sitefs.record.FileName
 }
 var file_local_proto_depIdxs = []int32{
-	13, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
+	14, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
 	0,  // 1: sitefs.record.HeldLock.client:type_name -> sitefs.record.ClientIdentity
-	13, // 2: sitefs.record.Draft.version:type_name -> sitefs.record.Version
+	14, // 2: sitefs.record.Draft.version:type_name -> sitefs.record.Version
 	0,  // 3: sitefs.record.Draft.client:type_name -> sitefs.record.ClientIdentity
-	13, // 4: sitefs.record.Draft.base:type_name -> sitefs.record.Version
-	13, // 5: sitefs.record.Draft.first_base:type_name -> sitefs.record.Version
-	13, // 6: sitefs.record.Draft.rewritten_base:type_name -> sitefs.record.Version
-	5,  // 7: sitefs.record.Draft.stream_writes:type_name -> sitefs.record.StreamWrite
+	14, // 4: sitefs.record.Draft.base:type_name -> sitefs.record.Version
+	14, // 5: sitefs.record.Draft.first_base:type_name -> sitefs.record.Version
+	14, // 6: sitefs.record.Draft.rewritten_base:type_name -> sitefs.record.Version
+	6,  // 7: sitefs.record.Draft.stream_writes:type_name -> sitefs.record.StreamWrite
 	0,  // 8: sitefs.record.StreamWrite.client:type_name -> sitefs.record.ClientIdentity
 	0,  // 9: sitefs.record.SaveReview.client:type_name -> sitefs.record.ClientIdentity
-	13, // 10: sitefs.record.SaveReview.saved:type_name -> sitefs.record.Version
-	13, // 11: sitefs.record.SaveReview.replaced:type_name -> sitefs.record.Version
-	14, // 12: sitefs.record.SaveReview.record:type_name -> sitefs.record.LoadRecord
+	14, // 10: sitefs.record.SaveReview.saved:type_name -> sitefs.record.Version
+	14, // 11: sitefs.record.SaveReview.replaced:type_name -> sitefs.record.Version
+	15, // 12: sitefs.record.SaveReview.record:type_name -> sitefs.record.LoadRecord
 	0,  // 13: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
-	9,  // 14: sitefs.record.DirectoryAlias.open_files:type_name -> sitefs.record.AliasOpenFile
+	10, // 14: sitefs.record.DirectoryAlias.open_files:type_name -> sitefs.record.AliasOpenFile
 	0,  // 15: sitefs.record.AliasOpenFile.client:type_name -> sitefs.record.ClientIdentity
-	15, // 16: sitefs.record.Pin.former_name:type_name -> sitefs.record.FileName
-	11, // 17: sitefs.record.Pin.reservations:type_name -> sitefs.record.PinReservation
-	10, // 18: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
+	16, // 16: sitefs.record.Pin.former_name:type_name -> sitefs.record.FileName
+	12, // 17: sitefs.record.Pin.reservations:type_name -> sitefs.record.PinReservation
+	11, // 18: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
@@ -1479,7 +1558,7 @@ func file_local_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_local_proto_rawDesc), len(file_local_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

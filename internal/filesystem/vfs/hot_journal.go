@@ -1,0 +1,242 @@
+package vfs
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+)
+
+// The rollback journal of an interrupted SQLite transaction is hot: the next reader copies its pages into the database.
+// That is right only for the data that the transaction began on or wrote here. The transaction may have committed at the other
+// member of a pair or on the original of a restored disk, which both store nothing for the journal's delete. So the
+// gateway that publishes a hot journal deletes it once other data keeps the database's name. History retains the journal.
+
+// hotJournalTable has the directory ID and the database's folded name as its key, and a HotJournal as its value.
+const hotJournalTable = 'J'
+
+const hotJournalCheckDelay = 20 * time.Millisecond
+
+type hotJournalTracker struct {
+	// databaseKeys holds each namespace.Key that has a record in hotJournalTable.
+	databaseKeys sync.Map
+	checks       *timerQueue[namespace.Key]
+}
+
+type hotJournalState int
+
+const (
+	// hotJournalAbsent means that the journal's name has other data by now, or none.
+	hotJournalAbsent hotJournalState = iota
+	hotJournalValid
+	// hotJournalUndecided means that a local change of the database may yet take its name from another gateway's.
+	hotJournalUndecided
+	hotJournalOutdated
+)
+
+func makeHotJournalKey(database namespace.Key) []byte {
+	return makeLocalKey(hotJournalTable, database.DirectoryID, database.Name)
+}
+
+func getDatabaseKey(journal namespace.Key) namespace.Key {
+	return namespace.Key{DirectoryID: journal.DirectoryID, Name: strings.TrimSuffix(journal.Name, rollbackJournalSuffix)}
+}
+
+func getJournalKey(database namespace.Key) namespace.Key {
+	return namespace.Key{DirectoryID: database.DirectoryID, Name: database.Name + rollbackJournalSuffix}
+}
+
+// listDatabaseDataIDs returns record.Draft.database_data_ids for a draft of file by client. The caller has a view.
+func (v *Volume) listDatabaseDataIDs(file *node, client Client) (dataIDs []uint64) {
+	if !isRollbackJournal(file.key) {
+		return nil
+	}
+	file.mu.Lock()
+	isFinished := file.hasZeroHeader
+	file.mu.Unlock()
+	database := v.findCounterpart(file)
+	if isFinished || database == nil {
+		return nil
+	}
+	database.mu.Lock()
+	defer database.mu.Unlock()
+	for _, h := range database.handles {
+		if h.canWrite && h.client == client && h.branch != nil {
+			dataIDs = append(dataIDs, namespace.GetDataID(h.branch.base.version))
+		}
+	}
+	return slices.Compact(dataIDs)
+}
+
+// trackHotJournal runs when draft becomes the version saved at key.
+func (t *transaction) trackHotJournal(key namespace.Key, draft *record.Draft, saved *record.Version) error {
+	if _, isDatabase := t.volume.hotJournals.databaseKeys.Load(key); isDatabase && draft.IsDataModified {
+		tracked, err := getRecord[record.HotJournal](t.View, makeHotJournalKey(key))
+		if tracked == nil {
+			return err
+		}
+		const maxDataIDCount = 8
+		tracked.DatabaseDataIds = append(tracked.DatabaseDataIds[max(0, len(tracked.DatabaseDataIds)+1-maxDataIDCount):], namespace.GetDataID(saved))
+		t.putHotJournal(key, tracked)
+	}
+	if len(draft.DatabaseDataIds) == 0 || namespace.DataSize(saved) == 0 || !isRollbackJournal(key) {
+		return nil
+	}
+	database := getDatabaseKey(key)
+	state, err := getNameState(t.View, database)
+	if err != nil {
+		return err
+	}
+	// The database's draft may have been published first.
+	dataIDs := append(slices.Clone(draft.DatabaseDataIds), state.GetLocalSaveId())
+	if queue := t.GetQueue(database); len(queue) > 0 {
+		dataIDs = append(dataIDs, namespace.GetDataID(queue[len(queue)-1].GetFile().Version))
+	}
+	t.putHotJournal(database, &record.HotJournal{DataId: namespace.GetDataID(saved), DatabaseDataIds: dataIDs})
+	return nil
+}
+
+func (t *transaction) putHotJournal(database namespace.Key, tracked *record.HotJournal) {
+	t.putRecord(makeHotJournalKey(database), tracked)
+	t.onCommit(func() { t.volume.hotJournals.addDatabase(database) })
+}
+
+func (j *hotJournalTracker) addDatabase(key namespace.Key) {
+	j.databaseKeys.Store(key, true)
+	j.checks.add(key)
+}
+
+func (v *Volume) loadHotJournals() error {
+	return v.read(func(view *replica.View) error {
+		return scanRecords(view, []byte{hotJournalTable}, func(localKey []byte, _ *record.HotJournal) { v.hotJournals.addDatabase(parseNameKey(localKey)) })
+	})
+}
+
+func (v *Volume) scheduleHotJournalChecks(events []replica.Event) {
+	for _, event := range events {
+		if event.Kind == replica.EventRescan {
+			for _, key := range v.listHotJournalDatabases() {
+				v.hotJournals.checks.add(key)
+			}
+		} else if _, isTracked := v.hotJournals.databaseKeys.Load(getDatabaseKey(event.Key)); isTracked {
+			v.hotJournals.checks.add(getDatabaseKey(event.Key))
+		}
+	}
+}
+
+func (v *Volume) listHotJournalDatabases() (keys []namespace.Key) {
+	_ = v.read(func(view *replica.View) error { // The next event of each database repeats its check.
+		return scanRecords(view, []byte{hotJournalTable}, func(localKey []byte, _ *record.HotJournal) { keys = append(keys, parseNameKey(localKey)) })
+	})
+	return keys
+}
+
+// classifyHotJournal returns the state and the version of the tracked journal of the database at key.
+func (v *Volume) classifyHotJournal(view *replica.View, key namespace.Key) (hotJournalState, *record.Version, error) {
+	tracked, err := getRecord[record.HotJournal](view, makeHotJournalKey(key))
+	if tracked == nil {
+		return hotJournalAbsent, nil, err
+	}
+	journal, err := view.Lookup(getJournalKey(key))
+	if err != nil || !namespace.IsLive(journal.Version) || namespace.GetDataID(journal.Version) != tracked.DataId {
+		return hotJournalAbsent, nil, err
+	}
+	database, err := view.Lookup(key)
+	if err != nil {
+		return hotJournalAbsent, nil, err
+	}
+	state := hotJournalOutdated
+	switch file := v.findFile(key); {
+	case database.IsPending:
+		var entry *record.Entry
+		entry, err = view.GetEntry(key)
+		if state = hotJournalValid; len(view.GetQueue(key)) > 0 {
+			if _, isRacing := replica.FindRace(view.GetQueue(key), entry); isRacing {
+				state = hotJournalUndecided
+			}
+		}
+	case !namespace.IsLive(database.Version), slices.Contains(tracked.DatabaseDataIds, namespace.GetDataID(database.Version)):
+		state = hotJournalValid
+	case database.Version.MovedFrom != nil: // A rename away and back gives the same bytes another data ID.
+		state = hotJournalValid
+	case file != nil && len(file.listDirtyBranches()) > 0, v.findFile(getJournalKey(key)).isOpenForWriting(), v.hasUnrecoveredDrafts.Load():
+		state = hotJournalUndecided
+	}
+	return state, journal.Version, err
+}
+
+// IsHotJournalUnchecked reports whether key shows a hot journal that may be about to be deleted, and so must not be stored yet.
+// isIndexCurrent reports whether view has the feed's recent changes.
+func (v *Volume) IsHotJournalUnchecked(view *replica.View, key namespace.Key, isIndexCurrent func() bool) bool {
+	if !isRollbackJournal(key) {
+		return false
+	}
+	state, _, err := v.classifyHotJournal(view, getDatabaseKey(key))
+	return err == nil && state != hotJournalAbsent && (state != hotJournalValid || !isIndexCurrent())
+}
+
+// RemoveOutdatedJournals deletes the hot journals whose databases have other data. Call it before serving clients.
+func (v *Volume) RemoveOutdatedJournals(ctx context.Context) {
+	for _, key := range v.listHotJournalDatabases() {
+		v.checkHotJournal(ctx, key) // Its timer retries.
+	}
+}
+
+// checkHotJournal deletes the tracked journal of the database at key if it is outdated, and forgets one that is gone.
+func (v *Volume) checkHotJournal(ctx context.Context, key namespace.Key) (isDone bool) {
+	var state hotJournalState
+	var journal *record.Version
+	err := v.read(func(view *replica.View) (err error) {
+		state, journal, err = v.classifyHotJournal(view, key)
+		v.config.Cache.Retain(journal.GetContent())
+		return err
+	})
+	defer v.config.Cache.Release(journal.GetContent())
+	if err != nil || state == hotJournalValid || state == hotJournalUndecided {
+		return err == nil && state == hotJournalValid
+	}
+	// Only the content tells a journal from a document with such a name.
+	magic := make([]byte, len(journalMagic))
+	if state == hotJournalOutdated && namespace.DataSize(journal) >= int64(len(magic)) {
+		readContext, cancel := v.config.Runtime.WithTimeout(ctx, comparisonTimeout)
+		defer cancel()
+		if _, err := v.config.Cache.ReadAt(readContext, journal.Content, magic, 0); err != nil {
+			return false
+		}
+	}
+	err = v.update(func(t *transaction) error {
+		t.AllowOverflow() // The journal holds up uploads that would free space.
+		currentState, current, err := v.classifyHotJournal(t.View, key)
+		if isDone = currentState == state && current.GetSaveId() == journal.GetSaveId(); err != nil || !isDone {
+			return err
+		}
+		t.PutLocal(makeHotJournalKey(key), nil)
+		t.onCommit(func() { v.hotJournals.databaseKeys.Delete(key) })
+		if string(magic) != journalMagic {
+			return nil
+		}
+		return t.deleteOutdatedJournal(getJournalKey(key), current)
+	})
+	return isDone && err == nil
+}
+
+func (t *transaction) deleteOutdatedJournal(key namespace.Key, journal *record.Version) error {
+	v, path := t.volume, t.GetChildPath(key.DirectoryID, journal.Name)
+	file := v.findShownFile(key, journal)
+	t.emit(Event{Kind: EventRemoved, Path: path, Node: file.getID()})
+	t.onCommit(func() {
+		if file != nil {
+			v.detachFile(file, journal)
+		}
+		v.config.Logger.Warn("deleted the rollback journal of an interrupted transaction, because its database has been saved elsewhere", "path", path)
+	})
+	if err := t.preserveArrival(key, replica.Node{Version: journal}, true); err != nil {
+		return err
+	}
+	return t.DeleteFile(key, t.NewAuthor(journal.User, [16]byte{}))
+}

@@ -1,0 +1,95 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+)
+
+// hotJournal is a rollback journal that begins with SQLite's magic number.
+const hotJournal = "hex:d9d505f920a163d7ffff"
+
+// transactionSteps is a transaction of A on db. Any step after the journal's flush can be the first after a fork.
+var transactionSteps = []string{
+	"share db 0123456789; A open db db write; A open journal db-journal create; A write-at journal 0 " + hotJournal + "; A flush journal",
+	"A write-at db 0 ab; A flush db",
+	"A close journal",
+	"A delete db-journal; A close db",
+}
+
+// forEachFork runs check after a transaction, during which A has run forkScript.
+func forEachFork(t *testing.T, forkScript string, check func(c *cluster)) {
+	for forkIndex := 1; forkIndex < len(transactionSteps); forkIndex++ {
+		t.Run(fmt.Sprint("fork before step ", forkIndex), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, true)
+				for index, step := range transactionSteps {
+					if index == forkIndex {
+						c.runScript(forkScript)
+					}
+					c.runScript(step)
+				}
+				check(c)
+			})
+		})
+	}
+}
+
+func TestOldDiskDoesNotPublishTheJournalOfACommittedTransaction(t *testing.T) {
+	for _, restore := range []string{"restore", "restore-without-index"} {
+		for _, sequel := range []struct{ script, tree string }{{"sync", "db=ab23456789"}, {"sync; B read db; wait 1m; B write db later", "db=later"}} {
+			t.Run(restore+", "+sequel.script, func(t *testing.T) {
+				forEachFork(t, "A back-up; wait 1s", func(c *cluster) {
+					c.runScript(sequel.script + "; sync; A " + restore + "; A wait-ready; A tree => " + sequel.tree)
+					for range 200 {
+						c.runScript("wait 20ms; B tree => " + sequel.tree)
+					}
+					c.runScript("tree => " + sequel.tree)
+				})
+			})
+		}
+	}
+}
+
+// The backup stands for the standby of a split pair, and the original disk for its isolated primary. The standby returns last.
+func TestPublishedJournalIsDeletedOnceItsTransactionHasCommitted(t *testing.T) {
+	forEachFork(t, "A back-up; A partition; wait 1s", func(c *cluster) {
+		g := c.gateways[0]
+		standby := g.backup
+		c.runScript("A back-up")
+		primary := g.backup
+		g.backup = standby
+		c.runScript("A restore; A heal; sync; B exists db-journal => true; A back-up")
+		standby, g.backup = g.backup, primary
+		c.runScript("A restore; A wait-ready; sync")
+		g.backup = standby
+		c.runScript("A restore; A wait-ready; tree => db=ab23456789")
+	})
+}
+
+func TestCommitConflictsWithAnEditOfItsInterruptedState(t *testing.T) {
+	forEachFork(t, "A back-up; A partition; wait 1s", func(c *cluster) {
+		runOnBackup(c, "A restore; A heal; sync; B read db; wait 1m; B delete db-journal; B write db later")
+		c.runScript("tree => db=later, db (conflict A)=ab23456789")
+	})
+}
+
+func TestHotJournalOutlastsChangesThatKeepItsDatabase(t *testing.T) {
+	for _, sequel := range []string{"A kill", "B write db:tag tagged", "A write db:tag tagged; sync; B write db:other tagged", "B rename db moved; sync; B rename moved db"} {
+		t.Run(sequel, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, true)
+				c.runScript(transactionSteps[0] + "; " + transactionSteps[1])
+				c.runScript("A kill; sync; " + sequel + "; sync; wait 1m; sync; B read db => ab23456789; B exists db-journal => true")
+			})
+		})
+	}
+}
+
+func TestDocumentWithTheNameOfAJournalOutlastsAnEditOfItsDatabase(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, true)
+		c.runScript("share db 0123456789; A open db db write; A write db-journal my-own-notes; A kill; sync")
+		c.runScript("B read db; wait 1m; B write db later; sync; wait 1m; tree => db=later, db-journal=my-own-notes")
+	})
+}
