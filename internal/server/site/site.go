@@ -210,7 +210,9 @@ func (s *Site) openSynchronization() {
 		return s.Volume.KeepDamagedEdit(ctx, directoryID, edit) // The volume is opened later.
 	}
 	c.Uploader.IsUndoPending = func(tombstone *record.Version) bool { return s.Volume.IsUndoPending(tombstone) }
-	c.Uploader.IsNameHeld = func(view *replica.View, key namespace.Key) bool { return s.Volume.IsHotJournalUnchecked(view, key, s.Feed.IsCurrent) }
+	c.Uploader.IsNameHeld = func(view *replica.View, key namespace.Key) bool {
+		return s.Volume.IsHotJournalUnchecked(view, key, s.Feed.IsCurrent)
+	}
 	s.Uploader = uploader.New(c.Uploader)
 }
 
