@@ -7,3 +7,9 @@
 - **Fix:** Before it deletes the new name, the restore makes the old directory, and with `--user` judges the old path across all directories that have had it (`prepareDestination`).
 - **Limit:** `--dry-run` makes no directory, so it still lists the delete if a file has the directory's name.
 - **Test:** `restore_deletes_file_whose_old_path_is_skipped.py`.
+
+## The dry run
+
+- **Fix:** it looks for a file at the name of each directory that the real run would make.
+- **Cost:** none.
+- **Test:** `administration/restore_dry_run_lists_skipped_delete.py`, which failed before.

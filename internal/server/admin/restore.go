@@ -140,6 +140,9 @@ func (s *Service) runRestore(ctx context.Context, job *restore.Job) error {
 	job.FlushedPaths = s.listDraftsWithin(job.Request.Path)
 	job.ListOpenFiles = func() []api.OpenFile {
 		files, _ := s.ListOpenFiles(ctx, api.Empty{}) // It cannot fail.
+		for _, editor := range s.config.Presence.ListRemoteEditors(job.Request.Path) {
+			files = append(files, api.OpenFile{Path: editor.Path, User: editor.User + " at " + editor.Site, IsWriter: editor.IsWriter})
+		}
 		return files
 	}
 	for changeIDs := s.listPendingWithin(job.Request.Path); ; {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/tools/stored"
 )
 
@@ -33,12 +32,12 @@ func (e *Exporter) checkListings(ctx context.Context) error {
 // checkContentsListed returns errOccupied if a listing of the directory at path has only its own object.
 func (b Bucket) checkContentsListed(ctx context.Context, path string) error {
 	prefix := b.Prefix + path + "/"
-	var page objectstore.Page
+	var isListed bool
 	err := retryRequest(ctx, func(ctx context.Context) (err error) {
-		page, err = b.Store.List(ctx, objectstore.ListOptions{Prefix: prefix, MaxKeys: 2})
+		isListed, err = stored.HasListedKey(ctx, b.Store.List, prefix)
 		return err
 	})
-	if err != nil || page.NextPageToken != "" || len(page.Objects) > 0 && page.Objects[len(page.Objects)-1].Key != prefix {
+	if err != nil || isListed {
 		return err
 	}
 	return fmt.Errorf("%w: listings omit the directory's contents until the versions of key %q are deleted", errOccupied, b.Prefix+path)

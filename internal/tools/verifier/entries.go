@@ -211,6 +211,9 @@ func (v *Verifier) checkCopyability(ctx context.Context, path string, adopted *r
 		current, err = v.volume.Bucket.Get(ctx, adopted.Key, objectstore.GetOptions{})
 	}
 	isDeleted := errors.Is(err, objectstore.ErrNotFound)
+	if err == nil {
+		err = v.checkListability(ctx, path, adopted.Key)
+	}
 	if !isDeleted && (err != nil || current.VersionID == adopted.VersionId) {
 		return err
 	}

@@ -70,6 +70,8 @@ type Verifier struct {
 	volume         *stored.Volume
 	wrongHeadCount atomic.Int64
 	drafts         []objectstore.ObjectInfo
+	// listabilityChecks holds a memoized call of hasListedKey for each prefix.
+	listabilityChecks sync.Map
 
 	mu       sync.Mutex
 	progress Progress

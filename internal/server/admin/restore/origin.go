@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 
 	"sitefs/internal/filesystem/history"
 	"sitefs/internal/filesystem/namespace"
@@ -124,10 +125,32 @@ func (j *Job) prepareDestination(ctx context.Context, origin history.Version) er
 		}
 	}
 	if j.Request.DryRun {
-		return nil
+		return j.checkCreatable(destination.path)
 	}
 	_, err := destination.getID()
 	return err
+}
+
+// checkCreatable returns the skipError that making the directories of directoryPath would.
+func (j *Job) checkCreatable(directoryPath string) error {
+	return j.Replica.Read(func(view *replica.View) error {
+		parentID := namespace.RootID
+		for name := range strings.SplitSeq(directoryPath, "/") {
+			switch node, err := view.Lookup(namespace.NewKey(parentID, name)); {
+			case err != nil || !node.IsLive() && node.Directory == nil:
+				return err
+			case node.Directory == nil:
+				return newFileAtDirectoryNameError(name)
+			default:
+				parentID = node.Directory.Id
+			}
+		}
+		return nil
+	})
+}
+
+func newFileAtDirectoryNameError(name string) error {
+	return skipError("a file has the name of directory " + name)
 }
 
 // hasDestination reports whether the job restores the directory of origin, and if that is into another directory,

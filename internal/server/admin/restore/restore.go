@@ -40,7 +40,7 @@ type Job struct {
 	DamageReports []*record.Report
 	// FlushedPaths are the open files whose flushed data is not a version yet, and would replace a restored one.
 	FlushedPaths []string
-	// ListOpenFiles returns the handles of this site's clients. It may be nil.
+	// ListOpenFiles returns the handles of this site's clients, and the editors that other sites have announced. It may be nil.
 	ListOpenFiles func() []api.OpenFile
 	// ClockOffsets holds how far the clock of a site is ahead of the local one, if they differ by MinClockOffset.
 	ClockOffsets map[string]time.Duration
@@ -344,7 +344,7 @@ func (j *Job) makeDirectory(parent *directory, past *history.Directory) (id uint
 		case node.Directory != nil:
 			id = node.Directory.Id
 		case node.IsLive():
-			err = skipError("a file has the name of directory " + past.Name)
+			err = newFileAtDirectoryNameError(past.Name)
 		default:
 			id, err = r.MakeDirectory(parentID, past.Name, metadata, j.AuthorName)
 			isMade = true

@@ -19,7 +19,7 @@ type writerTable struct {
 	users map[string]string
 }
 
-// checkNoWriter returns a skipError if a client of this site has filePath open for writing. Its close would replace
+// checkNoWriter returns a skipError if a client has filePath open for writing. Its close would replace
 // the restored version.
 func (j *Job) checkNoWriter(filePath string) error {
 	table := &j.writers
