@@ -20,7 +20,7 @@ func CopyMetadata(metadata *record.Metadata) *record.Metadata {
 	copied := &record.Metadata{
 		FileId: metadata.GetFileId(), DocumentId: metadata.GetDocumentId(), BranchId: metadata.GetBranchId(),
 		CopiedDocumentId: metadata.GetCopiedDocumentId(), WinnerDocumentId: metadata.GetWinnerDocumentId(),
-		InheritedStamp: metadata.GetInheritedStamp(),
+		Inheritance: metadata.GetInheritance(), CreationSequence: metadata.GetCreationSequence(),
 	}
 	CopyTimes(copied, metadata)
 	copyAttributes(copied, metadata)
@@ -31,7 +31,7 @@ func CopyMetadata(metadata *record.Metadata) *record.Metadata {
 // CopyForIndex returns the form of metadata that the shared state keeps.
 func CopyForIndex(metadata *record.Metadata) *record.Metadata {
 	copied := CopyMetadata(metadata)
-	copied.InheritedStamp = 0
+	copied.Inheritance = nil
 	trimAccessChanges(copied, maxStoredAccessChangeCount)
 	return copied
 }
@@ -120,7 +120,7 @@ func Includes(stored, change *record.Metadata) bool {
 // Derive returns next as a local change of previous, which is nil for a new file, at the time now.
 func Derive(next, previous *record.Metadata, now int64) *record.Metadata {
 	derived := CopyMetadata(next)
-	derived.BranchId, derived.InheritedStamp = cmp.Or(derived.BranchId, previous.GetBranchId()), previous.GetInheritedStamp()
+	derived.BranchId, derived.Inheritance = cmp.Or(derived.BranchId, previous.GetBranchId()), previous.GetInheritance()
 	copyAttributes(derived, previous)
 	copySecurity(derived, previous)
 	derived.Attributes = next.GetAttributes()

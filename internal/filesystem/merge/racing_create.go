@@ -7,14 +7,48 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// InheritRacingRevocations returns created, the metadata of a new file or directory from site, without the rights that other
-// sites have revoked on parent after inheritedStamp, which is Metadata.inherited_stamp. It never grants a right. The result is
-// created itself if that loses none.
-func InheritRacingRevocations(created, parent *record.Metadata, inheritedStamp int64, site string, isDirectory bool) *record.Metadata {
-	unseen := slices.DeleteFunc(accessChanges(parent.GetAccessChanges()).selectAfter(inheritedStamp-1), func(change *record.AccessChange) bool {
+// ListForeignRevocationIDs returns Inheritance.seen_revocation_ids for a file or directory that site creates in parent.
+func ListForeignRevocationIDs(parent *record.Metadata, site string) (ids []uint64) {
+	for _, change := range selectForeignRevocations(parent.GetAccessChanges(), site) {
+		ids = append(ids, getAccessChangeID(change))
+	}
+	return ids
+}
+
+// selectForeignRevocations returns the revocations among changes, those of a directory, that are known to be of another site.
+func selectForeignRevocations(changes accessChanges, site string) accessChanges {
+	return slices.DeleteFunc(slices.Clone(changes), func(change *record.AccessChange) bool {
 		return change.GetSite() == "" || change.GetSite() == site || !isRevocation(change)
 	})
-	if inheritedStamp == 0 || len(unseen) == 0 {
+}
+
+// InheritUnseenRevocations returns created, the metadata of a new file or directory from site, without the rights that other
+// sites have revoked on parent and that inheritance does not list.
+func InheritUnseenRevocations(created, parent *record.Metadata, inheritance *record.Inheritance, site string, isDirectory bool) *record.Metadata {
+	unseen := slices.DeleteFunc(selectForeignRevocations(parent.GetAccessChanges(), site), func(change *record.AccessChange) bool {
+		return slices.Contains(inheritance.SeenRevocationIds, getAccessChangeID(change))
+	})
+	return inheritRevocations(created, parent, unseen, isDirectory)
+}
+
+// ListAddedRevocations returns the revocations that the directory with metadata has, and that previous lacked. It omits those
+// whose feed position is unknown.
+func ListAddedRevocations(previous, metadata *record.Metadata) []*record.AccessChange {
+	return slices.DeleteFunc(RevocationRule{}.ListLacking(previous, metadata), func(change *record.AccessChange) bool { return change.SeenSequence == 0 })
+}
+
+// InheritLateRevocations returns stored, the metadata of a file or directory from site, without the rights that those of
+// revocations have taken on parent whose authors had not received its creation.
+func InheritLateRevocations(stored, parent *record.Metadata, revocations []*record.AccessChange, site string, isDirectory bool) *record.Metadata {
+	unseen := slices.DeleteFunc(selectForeignRevocations(revocations, site), func(change *record.AccessChange) bool {
+		return change.SeenSequence >= stored.GetCreationSequence()
+	})
+	return inheritRevocations(stored, parent, unseen, isDirectory)
+}
+
+// inheritRevocations never grants a right. The result is created itself if that loses none.
+func inheritRevocations(created, parent *record.Metadata, unseen accessChanges, isDirectory bool) *record.Metadata {
+	if len(unseen) == 0 {
 		return created
 	}
 	own, parentDescriptor := parseDescriptor(created.GetSecurityDescriptor()), parseDescriptor(parent.SecurityDescriptor)
@@ -40,7 +74,8 @@ func InheritRacingRevocations(created, parent *record.Metadata, inheritedStamp i
 	latest := unseen[len(unseen)-1]
 	restricted = Derive(restricted, created, latest.GetStamp())
 	if isDirectory { // What its site has created in it lacks the revocation too.
-		restricted.AccessChanges[len(restricted.AccessChanges)-1].Site = latest.GetSite()
+		change := restricted.AccessChanges[len(restricted.AccessChanges)-1]
+		change.Site, change.SeenSequence = latest.GetSite(), unseen[0].GetSeenSequence()
 	}
 	return restricted
 }

@@ -32,6 +32,9 @@ type State interface {
 	GetSubdirectoryID(key Key) uint64
 	// HasChildren reports whether a directory holds a live file or a live directory.
 	HasChildren(id uint64) bool
+	// ListChildren returns, in order, the keys of a directory's live subdirectories and of its live files whose entries are
+	// newer than sequence. It may return other keys too.
+	ListChildren(id, sequence uint64) []Key
 	GetIntent(key Key) *record.Intent
 	// PutIntent and PutReport delete if the message is nil.
 	PutIntent(key Key, intent *record.Intent)

@@ -55,11 +55,13 @@ func (a applier) applyDirectoryOperation(operation *record.DirectoryOperation) {
 		}
 	case record.DirectoryOperation_KIND_SET_METADATA:
 		a.reportRacingStreams(directory, operation)
+		previous := directory.Metadata
 		directory, isExact := ChangeDirectoryMetadata(directory, operation, a.GetFormatVersion())
 		if !isExact {
 			a.reportAccessConflict(directory.ParentId, directory.Name, a.site, operation.User, directory.Metadata)
 		}
 		a.PutDirectory(directory)
+		a.restrictUnseenChildren(directory, previous)
 	}
 }
 

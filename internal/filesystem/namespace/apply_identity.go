@@ -63,6 +63,7 @@ func (a applier) resolveHead(key Key, head, old *record.Version) *record.Version
 		a.takeFileID(result.Holder)
 	}
 	metadata := merge.CopyForIndex(a.restrictNewFile(key, live, old, result.Metadata))
+	metadata.CreationSequence = a.findCreationSequence(key, live, old)
 	a.releaseFile(key, old, metadata)
 	if len(head.PreviousNames) > 0 {
 		a.PutFileLocation(metadata.FileId, key)

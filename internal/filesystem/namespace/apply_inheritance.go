@@ -1,16 +1,23 @@
 package namespace
 
 import (
+	"slices"
+
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/storage/record"
 )
 
-// From format version 5 on, a new file or directory gets the revocations that its directory has and its site had not seen.
+// From format version 5 on, a new file or directory gets each revocation on its directory that raced its creation. Whichever of
+// the two the feed has second carries that out.
 
-// restrictNewFile returns metadata, that of version at key after old, without such revocations.
+// isCreation reports whether version, the successor of old, is the first of a file that has inherited its descriptor.
+func (a applier) isCreation(version, old *record.Version) bool {
+	return version.Metadata.GetInheritance() != nil && a.GetFormatVersion() >= FormatVersion5 && !merge.IsSameDocument(old.GetMetadata(), version.Metadata)
+}
+
+// restrictNewFile returns metadata, that of version at key after old, without the revocations that its site had not seen.
 func (a applier) restrictNewFile(key Key, version, old *record.Version, metadata *record.Metadata) *record.Metadata {
-	inheritedStamp := version.Metadata.GetInheritedStamp()
-	if inheritedStamp == 0 || a.GetFormatVersion() < FormatVersion5 || merge.IsSameDocument(old.GetMetadata(), metadata) {
+	if !a.isCreation(version, old) {
 		return metadata
 	}
 	// The file has inherited where it was created. A temporary directory may never be stored.
@@ -18,14 +25,61 @@ func (a applier) restrictNewFile(key Key, version, old *record.Version, metadata
 	if parent == nil {
 		parent = a.GetDirectory(key.DirectoryID)
 	}
-	return merge.InheritRacingRevocations(metadata, parent.GetMetadata(), inheritedStamp, version.Site, false)
+	return merge.InheritUnseenRevocations(metadata, parent.GetMetadata(), version.Metadata.Inheritance, version.Site, false)
+}
+
+// findCreationSequence returns Metadata.creation_sequence for version at key after old.
+func (a applier) findCreationSequence(key Key, version, old *record.Version) uint64 {
+	if a.GetFormatVersion() < FormatVersion5 {
+		return 0
+	}
+	if a.isCreation(version, old) {
+		return a.sequence
+	}
+	for _, name := range slices.Backward(ListNames(key, slices.Concat(version.DocumentNames, version.PreviousNames))) {
+		if stored := getStoredMetadata(a, name); merge.IsSameDocument(stored, version.Metadata) {
+			return stored.CreationSequence
+		}
+	}
+	return 0
 }
 
 // restrictNewDirectory returns the metadata that the make operation gives its directory.
 func (a applier) restrictNewDirectory(operation *record.DirectoryOperation) *record.Metadata {
-	inheritedStamp := operation.Metadata.GetInheritedStamp()
-	if inheritedStamp == 0 || a.GetFormatVersion() < FormatVersion5 {
+	inheritance := operation.Metadata.GetInheritance()
+	if inheritance == nil || a.GetFormatVersion() < FormatVersion5 {
 		return operation.Metadata
 	}
-	return merge.CopyForIndex(merge.InheritRacingRevocations(operation.Metadata, a.GetDirectory(operation.ParentId).GetMetadata(), inheritedStamp, a.site, true))
+	metadata := merge.CopyForIndex(merge.InheritUnseenRevocations(operation.Metadata, a.GetDirectory(operation.ParentId).GetMetadata(), inheritance, a.site, true))
+	metadata.CreationSequence = a.sequence
+	return metadata
+}
+
+// restrictUnseenChildren gives the revocations that directory has gained since it had previous to the files and directories
+// beneath it that their authors had not received.
+func (a applier) restrictUnseenChildren(directory *record.Directory, previous *record.Metadata) {
+	revocations := merge.ListAddedRevocations(previous, directory.Metadata)
+	if len(revocations) == 0 || a.GetFormatVersion() < FormatVersion5 {
+		return
+	}
+	seenSequence := a.sequence
+	for _, revocation := range revocations {
+		seenSequence = min(seenSequence, revocation.SeenSequence)
+	}
+	for _, key := range a.ListChildren(directory.Id, seenSequence) {
+		if id := a.GetSubdirectoryID(key); id != 0 {
+			child := CopyDirectory(a.GetDirectory(id))
+			stored := child.Metadata
+			if restricted := merge.InheritLateRevocations(stored, directory.Metadata, revocations, child.Site, true); restricted != stored {
+				child.Metadata = merge.CopyForIndex(restricted)
+				a.PutDirectory(child)
+				a.restrictUnseenChildren(child, stored)
+			}
+		} else if entry := a.GetEntry(key); IsLive(entry.GetVersion()) {
+			stored := entry.Version.Metadata
+			if restricted := merge.InheritLateRevocations(stored, directory.Metadata, revocations, entry.Version.Site, false); restricted != stored {
+				a.PutEntry(key, replaceVersion(entry, WithMetadata(entry.Version, merge.CopyForIndex(restricted)), entry.Sequence))
+			}
+		}
+	}
 }

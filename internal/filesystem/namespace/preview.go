@@ -63,6 +63,7 @@ func (s *previewState) SetLineageMember(uint64, Key, bool) {}
 
 func (s *previewState) IsDirectoryLive(uint64) bool                     { return true }
 func (s *previewState) HasChildren(uint64) bool                         { return true }
+func (s *previewState) ListChildren(uint64, uint64) []Key               { return nil }
 func (s *previewState) GetSubdirectoryID(Key) uint64                    { return 0 }
 func (s *previewState) GetDirectory(uint64) *record.Directory           { return nil }
 func (s *previewState) GetIntent(Key) *record.Intent                    { return nil }

@@ -186,6 +186,7 @@ func (t *transaction) createFile(client Client, target location, options OpenOpt
 	metadata := v.newMetadata(options)
 	t.addTimeChange(target.key.DirectoryID, namespace.DirectoryTimes{LastEntryTime: metadata.CreationTime})
 	metadata.FileId = platform.NewID(v.config.Runtime)
+	metadata.Inheritance = t.DescribeInheritance(target.key.DirectoryID, metadata, cmp.Or(deleted.GetBase(), namespace.GetLastLive(target.shown.Version)))
 	b := &branch{volume: v, node: h.node, base: v.newSnapshot(state, target.shown), isNew: true, metadata: metadata}
 	t.beginRecreate(b, deleted)
 	t.onCommit(func() {

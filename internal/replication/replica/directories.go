@@ -39,7 +39,7 @@ func (t *Transaction) stageMake(id, parentID uint64, name string, metadata *reco
 	// If the move that frees the name is void, the directory there is the one that this was to replace.
 	followsMove := t.GetChange(t.replica.pending.lastOperationIDs.get(namespace.NewKey(parentID, name))).GetDirectoryOperation().GetKind() == record.DirectoryOperation_KIND_MOVE
 	parent, _ := t.replica.getDirectory(parentID) // The commit meets the same error.
-	metadata.InheritedStamp = t.getInheritedStamp(parentID, metadata)
+	metadata.Inheritance = t.DescribeInheritance(parentID, metadata, nil)
 	operation.NeverMerge = followsMove || namespace.IsTemporaryDirectory(parent.GetName(), name)
 	t.stageOperation(operation, t.listDestinationPrerequisites(parentID, name)...)
 }
@@ -114,7 +114,8 @@ func (t *Transaction) SetDirectoryMetadata(id uint64, metadata *record.Metadata,
 	}
 	metadata = merge.Derive(metadata, previous, now)
 	if t.FormatVersion() >= namespace.FormatVersion5 && metadata.SecurityStamp != previous.SecurityStamp { // Derive has added a change.
-		metadata.AccessChanges[len(metadata.AccessChanges)-1].Site = t.replica.config.Site
+		change := metadata.AccessChanges[len(metadata.AccessChanges)-1]
+		change.Site, change.SeenSequence = t.replica.config.Site, t.Position()
 	}
 	metadata.AttributesStamp = max(now, previous.AttributesStamp+1) // It also covers times and streams.
 	metadata.Ancestors = merge.AppendAncestor(previous.Ancestors, previous)

@@ -60,10 +60,10 @@ func (r *Replica) emitFileChange(key namespace.Key, before, after *record.Versio
 	if !namespace.IsLive(before) && !namespace.IsLive(after) {
 		return
 	}
-	// Storing a change drops its ancestors and its inherited stamp, which clients cannot see.
+	// Storing a change drops its ancestors and its inheritance, and sets its creation sequence. Clients see none of those.
 	hasSameMetadata := func() bool {
 		earlier, later := merge.CopyMetadata(before.GetMetadata()), merge.CopyMetadata(after.GetMetadata())
-		earlier.InheritedStamp = later.InheritedStamp
+		earlier.Inheritance, earlier.CreationSequence = later.Inheritance, later.CreationSequence
 		return proto.Equal(earlier, later)
 	}
 	if before.GetSaveId() != after.GetSaveId() || before.GetName() != after.GetName() || !hasSameMetadata() {
@@ -77,18 +77,18 @@ func (r *Replica) emitDirectoryChange(id uint64, before *record.Directory) error
 		before = nil
 	}
 	after, err := (&View{replica: r}).GetDirectory(id)
-	before, after = omitInheritedStamp(before), omitInheritedStamp(after)
+	before, after = omitCreationFields(before), omitCreationFields(after)
 	if _, isMerged := r.getMergeTarget(id); err == nil && !isMerged && !proto.Equal(before, after) {
 		r.emit(Event{Kind: EventDirectory, OldDirectory: before, Directory: after})
 	}
 	return err
 }
 
-// omitInheritedStamp returns directory, which may be nil, without the stamp that only its pending make has.
-func omitInheritedStamp(directory *record.Directory) *record.Directory {
-	if directory.GetMetadata().GetInheritedStamp() != 0 {
+// omitCreationFields returns directory, which may be nil, without the fields in which its pending and its stored make differ.
+func omitCreationFields(directory *record.Directory) *record.Directory {
+	if metadata := directory.GetMetadata(); metadata.GetInheritance() != nil || metadata.GetCreationSequence() != 0 {
 		directory = proto.CloneOf(directory)
-		directory.Metadata.InheritedStamp = 0
+		directory.Metadata.Inheritance, directory.Metadata.CreationSequence = nil, 0
 	}
 	return directory
 }

@@ -25,6 +25,10 @@ const (
 // A nonzero save ID or save time in draft is kept, so that a recovered save keeps its identity. The caller
 // may edit the result until the transaction commits.
 func (t *Transaction) SaveFile(directoryID uint64, draft *record.Version) (*record.Version, error) {
+	if draft.Metadata.GetInheritance() != nil { // An earlier version describes no creation of the present.
+		draft = namespace.WithMetadata(draft, proto.CloneOf(draft.Metadata))
+		draft.Metadata.Inheritance = nil
+	}
 	return t.SaveEdit(directoryID, draft, nil, namespace.GetAuthor(draft))
 }
 
@@ -335,7 +339,11 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 		}
 	}
 	if !version.IsTombstone {
+		inheritance := version.Metadata.GetInheritance()
 		t.deriveMetadata(key, version, cmp.Or(previous, recreated), node.Version, entry)
+		if recreated != nil {
+			version.Metadata.Inheritance = inheritance
+		}
 		separateInheritedDACL(version.Metadata, recreated)
 		if version.UnchangedFields = namespace.FindUnchangedFields(version, node.Version); node.IsPending {
 			version.UnchangedFields &= node.Version.UnchangedFields // One put or record can store both changes.
@@ -363,7 +371,7 @@ func (t *Transaction) deriveMetadata(key namespace.Key, version *record.Version,
 		version.PreviousNames, version.DocumentNames = shown.PreviousNames, shown.DocumentNames
 		version.HasStoredFileId = shown.HasStoredFileId || namespace.GetLastLive(entry.GetVersion()).GetMetadata().GetFileId() == id
 	}
-	documentID := merge.GetDocumentID(previous)
+	documentID, inheritance := merge.GetDocumentID(previous), version.Metadata.GetInheritance()
 	version.Metadata = merge.Derive(version.Metadata, previous, t.replica.config.Runtime.Now().UnixNano())
 	if version.Metadata.DocumentId = documentID; documentID == id {
 		version.Metadata.DocumentId = 0
@@ -372,7 +380,7 @@ func (t *Transaction) deriveMetadata(key namespace.Key, version *record.Version,
 		return
 	}
 	if previous == nil {
-		version.Metadata.InheritedStamp = t.getInheritedStamp(key.DirectoryID, version.Metadata)
+		version.Metadata.Inheritance = cmp.Or(inheritance, t.DescribeInheritance(key.DirectoryID, version.Metadata, nil))
 	}
 	version.SeenSequence = t.Position()
 	if changes := version.Metadata.AccessChanges; version.Metadata.SecurityStamp != previous.GetSecurityStamp() { // Derive has added one.

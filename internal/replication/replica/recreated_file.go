@@ -24,7 +24,8 @@ func (t *Transaction) continueRecreatedFile(key namespace.Key, version *record.V
 	}
 	continued := merge.CopyMetadata(version.Metadata)
 	// A stored tombstone also has the changes that arrived while the new file was open.
-	if slices.ContainsFunc(original.AccessChanges, func(change *record.AccessChange) bool { return change.GetStamp() > tombstone.SaveTime }) {
+	hasUnseenChange := continued.Inheritance != nil && continued.Inheritance.ReplacedSecurityStamp != original.SecurityStamp
+	if hasUnseenChange || slices.ContainsFunc(original.AccessChanges, func(change *record.AccessChange) bool { return change.GetStamp() > tombstone.SaveTime }) {
 		continued = merge.Continue(continued, original)
 	}
 	parent, err := t.ResolveDirectoryDescriptor(key.DirectoryID)
@@ -37,8 +38,8 @@ func (t *Transaction) continueRecreatedFile(key namespace.Key, version *record.V
 		original.SecurityDescriptor = continued.SecurityDescriptor
 	}
 	if !merge.HaveSameEntries(continued, original) {
-		// An application can still copy the DACL from its backup. Otherwise the new file is another document.
-		if !isInherited || tombstone.MovedTo == nil || t.FormatVersion() < namespace.FormatVersion4 {
+		// An application can still give an inherited DACL the entries of the original. Otherwise the new file is another document.
+		if !isInherited || t.FormatVersion() < namespace.FormatVersion4 {
 			return nil, nil
 		}
 		continued.BranchId = continued.FileId

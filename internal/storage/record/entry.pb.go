@@ -267,11 +267,13 @@ type Metadata struct {
 	// From format version 4: the first file ID of a file that continued its document after that had been renamed to an
 	// ordinary name. Later versions inherit it, so it tells them from those of the renamed file.
 	BranchId uint64 `protobuf:"fixed64,95,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
-	// From format version 5, only in a change of a file or directory that is not stored yet: 1 plus the security_stamp
-	// that its directory had when it was created.
-	InheritedStamp int64 `protobuf:"varint,150,opt,name=inherited_stamp,json=inheritedStamp,proto3" json:"inherited_stamp,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From format version 5, only in a change of a file or directory that is not stored yet.
+	Inheritance *Inheritance `protobuf:"bytes,151,opt,name=inheritance,proto3" json:"inheritance,omitempty"`
+	// From format version 5: the feed sequence at which a file or directory with an inheritance was first stored. Set by the
+	// apply function.
+	CreationSequence uint64 `protobuf:"varint,152,opt,name=creation_sequence,json=creationSequence,proto3" json:"creation_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -423,9 +425,71 @@ func (x *Metadata) GetBranchId() uint64 {
 	return 0
 }
 
-func (x *Metadata) GetInheritedStamp() int64 {
+func (x *Metadata) GetInheritance() *Inheritance {
 	if x != nil {
-		return x.InheritedStamp
+		return x.Inheritance
+	}
+	return nil
+}
+
+func (x *Metadata) GetCreationSequence() uint64 {
+	if x != nil {
+		return x.CreationSequence
+	}
+	return 0
+}
+
+// Inheritance says which access rights a gateway showed when a client created a file or directory.
+type Inheritance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revocations that other sites had made on its directory, as in AccessChange.parent_ids.
+	SeenRevocationIds []uint64 `protobuf:"fixed64,1,rep,packed,name=seen_revocation_ids,json=seenRevocationIds,proto3" json:"seen_revocation_ids,omitempty"`
+	// The security_stamp of the deleted file whose name it has taken.
+	ReplacedSecurityStamp int64 `protobuf:"varint,2,opt,name=replaced_security_stamp,json=replacedSecurityStamp,proto3" json:"replaced_security_stamp,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *Inheritance) Reset() {
+	*x = Inheritance{}
+	mi := &file_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inheritance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inheritance) ProtoMessage() {}
+
+func (x *Inheritance) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inheritance.ProtoReflect.Descriptor instead.
+func (*Inheritance) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Inheritance) GetSeenRevocationIds() []uint64 {
+	if x != nil {
+		return x.SeenRevocationIds
+	}
+	return nil
+}
+
+func (x *Inheritance) GetReplacedSecurityStamp() int64 {
+	if x != nil {
+		return x.ReplacedSecurityStamp
 	}
 	return 0
 }
@@ -460,7 +524,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_entry_proto_msgTypes[4]
+	mi := &file_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +536,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[4]
+	mi := &file_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +549,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{4}
+	return file_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AccessChange) GetStamp() int64 {
@@ -570,7 +634,7 @@ type GainStamp struct {
 
 func (x *GainStamp) Reset() {
 	*x = GainStamp{}
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +646,7 @@ func (x *GainStamp) String() string {
 func (*GainStamp) ProtoMessage() {}
 
 func (x *GainStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +659,7 @@ func (x *GainStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GainStamp.ProtoReflect.Descriptor instead.
 func (*GainStamp) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{5}
+	return file_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GainStamp) GetEntryHash() uint32 {
@@ -627,7 +691,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +703,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +716,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{6}
+	return file_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lineage) GetMembers() []*FileName {
@@ -691,7 +755,7 @@ type RightsChange struct {
 
 func (x *RightsChange) Reset() {
 	*x = RightsChange{}
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +767,7 @@ func (x *RightsChange) String() string {
 func (*RightsChange) ProtoMessage() {}
 
 func (x *RightsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +780,7 @@ func (x *RightsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RightsChange.ProtoReflect.Descriptor instead.
 func (*RightsChange) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{7}
+	return file_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RightsChange) GetEntryHash() uint32 {
@@ -760,7 +824,7 @@ type Author struct {
 
 func (x *Author) Reset() {
 	*x = Author{}
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +836,7 @@ func (x *Author) String() string {
 func (*Author) ProtoMessage() {}
 
 func (x *Author) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +849,7 @@ func (x *Author) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Author.ProtoReflect.Descriptor instead.
 func (*Author) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{8}
+	return file_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Author) GetUser() string {
@@ -820,7 +884,7 @@ type FileName struct {
 
 func (x *FileName) Reset() {
 	*x = FileName{}
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +896,7 @@ func (x *FileName) String() string {
 func (*FileName) ProtoMessage() {}
 
 func (x *FileName) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +909,7 @@ func (x *FileName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileName.ProtoReflect.Descriptor instead.
 func (*FileName) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{9}
+	return file_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FileName) GetDirectoryId() uint64 {
@@ -879,7 +943,7 @@ type PutReference struct {
 
 func (x *PutReference) Reset() {
 	*x = PutReference{}
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +955,7 @@ func (x *PutReference) String() string {
 func (*PutReference) ProtoMessage() {}
 
 func (x *PutReference) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +968,7 @@ func (x *PutReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutReference.ProtoReflect.Descriptor instead.
 func (*PutReference) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{10}
+	return file_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PutReference) GetName() string {
@@ -1022,7 +1086,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1098,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1111,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{11}
+	return file_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Version) GetSaveId() uint64 {
@@ -1302,7 +1366,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1378,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1391,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{12}
+	return file_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Entry) GetDirectoryId() uint64 {
@@ -1408,7 +1472,7 @@ type EntryHeader struct {
 
 func (x *EntryHeader) Reset() {
 	*x = EntryHeader{}
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1484,7 @@ func (x *EntryHeader) String() string {
 func (*EntryHeader) ProtoMessage() {}
 
 func (x *EntryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1497,7 @@ func (x *EntryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHeader.ProtoReflect.Descriptor instead.
 func (*EntryHeader) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{13}
+	return file_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EntryHeader) GetDirectoryId() uint64 {
@@ -1526,7 +1590,7 @@ type PutCondition struct {
 
 func (x *PutCondition) Reset() {
 	*x = PutCondition{}
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1602,7 @@ func (x *PutCondition) String() string {
 func (*PutCondition) ProtoMessage() {}
 
 func (x *PutCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1615,7 @@ func (x *PutCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutCondition.ProtoReflect.Descriptor instead.
 func (*PutCondition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{14}
+	return file_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PutCondition) GetName() string {
@@ -1582,7 +1646,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1658,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1671,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{15}
+	return file_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Manifest) GetHash() []byte {
@@ -1655,7 +1719,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1731,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1744,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{16}
+	return file_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Chunk) GetHash() []byte {
@@ -1746,7 +1810,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x19\n" +
 	"\bwrite_id\x182 \x01(\x06R\awriteId\x12\x12\n" +
-	"\x04data\x18` \x01(\fR\x04data\"\xf6\x05\n" +
+	"\x04data\x18` \x01(\fR\x04data\"\xc1\x06\n" +
 	"\bMetadata\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x06R\x06fileId\x12\x1e\n" +
 	"\n" +
@@ -1771,8 +1835,12 @@ const file_entry_proto_rawDesc = "" +
 	"\x15unlisted_access_stamp\x186 \x01(\x03R\x13unlistedAccessStamp\x12,\n" +
 	"\x12copied_document_id\x18P \x01(\x06R\x10copiedDocumentId\x12,\n" +
 	"\x12winner_document_id\x18^ \x01(\x06R\x10winnerDocumentId\x12\x1b\n" +
-	"\tbranch_id\x18_ \x01(\x06R\bbranchId\x12(\n" +
-	"\x0finherited_stamp\x18\x96\x01 \x01(\x03R\x0einheritedStampJ\x04\b4\x105\"\x85\x03\n" +
+	"\tbranch_id\x18_ \x01(\x06R\bbranchId\x12=\n" +
+	"\vinheritance\x18\x97\x01 \x01(\v2\x1a.sitefs.record.InheritanceR\vinheritance\x12,\n" +
+	"\x11creation_sequence\x18\x98\x01 \x01(\x04R\x10creationSequenceJ\x04\b4\x105J\x06\b\x96\x01\x10\x97\x01\"u\n" +
+	"\vInheritance\x12.\n" +
+	"\x13seen_revocation_ids\x18\x01 \x03(\x06R\x11seenRevocationIds\x126\n" +
+	"\x17replaced_security_stamp\x18\x02 \x01(\x03R\x15replacedSecurityStamp\"\x85\x03\n" +
 	"\fAccessChange\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12'\n" +
 	"\x0fdescriptor_hash\x18\x02 \x01(\aR\x0edescriptorHash\x12#\n" +
@@ -1915,60 +1983,62 @@ func file_entry_proto_rawDescGZIP() []byte {
 	return file_entry_proto_rawDescData
 }
 
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_entry_proto_goTypes = []any{
 	(*Content)(nil),      // 0: sitefs.record.Content
 	(*Location)(nil),     // 1: sitefs.record.Location
 	(*Stream)(nil),       // 2: sitefs.record.Stream
 	(*Metadata)(nil),     // 3: sitefs.record.Metadata
-	(*AccessChange)(nil), // 4: sitefs.record.AccessChange
-	(*GainStamp)(nil),    // 5: sitefs.record.GainStamp
-	(*Lineage)(nil),      // 6: sitefs.record.Lineage
-	(*RightsChange)(nil), // 7: sitefs.record.RightsChange
-	(*Author)(nil),       // 8: sitefs.record.Author
-	(*FileName)(nil),     // 9: sitefs.record.FileName
-	(*PutReference)(nil), // 10: sitefs.record.PutReference
-	(*Version)(nil),      // 11: sitefs.record.Version
-	(*Entry)(nil),        // 12: sitefs.record.Entry
-	(*EntryHeader)(nil),  // 13: sitefs.record.EntryHeader
-	(*PutCondition)(nil), // 14: sitefs.record.PutCondition
-	(*Manifest)(nil),     // 15: sitefs.record.Manifest
-	(*Chunk)(nil),        // 16: sitefs.record.Chunk
-	nil,                  // 17: sitefs.record.Lineage.RevocationSequencesEntry
+	(*Inheritance)(nil),  // 4: sitefs.record.Inheritance
+	(*AccessChange)(nil), // 5: sitefs.record.AccessChange
+	(*GainStamp)(nil),    // 6: sitefs.record.GainStamp
+	(*Lineage)(nil),      // 7: sitefs.record.Lineage
+	(*RightsChange)(nil), // 8: sitefs.record.RightsChange
+	(*Author)(nil),       // 9: sitefs.record.Author
+	(*FileName)(nil),     // 10: sitefs.record.FileName
+	(*PutReference)(nil), // 11: sitefs.record.PutReference
+	(*Version)(nil),      // 12: sitefs.record.Version
+	(*Entry)(nil),        // 13: sitefs.record.Entry
+	(*EntryHeader)(nil),  // 14: sitefs.record.EntryHeader
+	(*PutCondition)(nil), // 15: sitefs.record.PutCondition
+	(*Manifest)(nil),     // 16: sitefs.record.Manifest
+	(*Chunk)(nil),        // 17: sitefs.record.Chunk
+	nil,                  // 18: sitefs.record.Lineage.RevocationSequencesEntry
 }
 var file_entry_proto_depIdxs = []int32{
 	1,  // 0: sitefs.record.Content.location:type_name -> sitefs.record.Location
 	3,  // 1: sitefs.record.Metadata.ancestors:type_name -> sitefs.record.Metadata
-	4,  // 2: sitefs.record.Metadata.access_changes:type_name -> sitefs.record.AccessChange
-	7,  // 3: sitefs.record.AccessChange.rights:type_name -> sitefs.record.RightsChange
-	5,  // 4: sitefs.record.AccessChange.gain_stamps:type_name -> sitefs.record.GainStamp
-	9,  // 5: sitefs.record.Lineage.members:type_name -> sitefs.record.FileName
-	3,  // 6: sitefs.record.Lineage.revocations:type_name -> sitefs.record.Metadata
-	17, // 7: sitefs.record.Lineage.revocation_sequences:type_name -> sitefs.record.Lineage.RevocationSequencesEntry
-	3,  // 8: sitefs.record.Version.metadata:type_name -> sitefs.record.Metadata
-	0,  // 9: sitefs.record.Version.content:type_name -> sitefs.record.Content
-	2,  // 10: sitefs.record.Version.streams:type_name -> sitefs.record.Stream
-	11, // 11: sitefs.record.Version.replaced:type_name -> sitefs.record.Version
-	8,  // 12: sitefs.record.Version.author:type_name -> sitefs.record.Author
-	9,  // 13: sitefs.record.Version.moved_to:type_name -> sitefs.record.FileName
-	9,  // 14: sitefs.record.Version.moved_from:type_name -> sitefs.record.FileName
-	9,  // 15: sitefs.record.Version.previous_names:type_name -> sitefs.record.FileName
-	10, // 16: sitefs.record.Version.predecessors:type_name -> sitefs.record.PutReference
-	9,  // 17: sitefs.record.Version.document_names:type_name -> sitefs.record.FileName
-	11, // 18: sitefs.record.Entry.version:type_name -> sitefs.record.Version
-	11, // 19: sitefs.record.EntryHeader.head:type_name -> sitefs.record.Version
-	11, // 20: sitefs.record.EntryHeader.history:type_name -> sitefs.record.Version
-	15, // 21: sitefs.record.EntryHeader.manifests:type_name -> sitefs.record.Manifest
-	11, // 22: sitefs.record.EntryHeader.parent:type_name -> sitefs.record.Version
-	11, // 23: sitefs.record.EntryHeader.tombstones:type_name -> sitefs.record.Version
-	14, // 24: sitefs.record.EntryHeader.put_conditions:type_name -> sitefs.record.PutCondition
-	16, // 25: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
-	1,  // 26: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	5,  // 2: sitefs.record.Metadata.access_changes:type_name -> sitefs.record.AccessChange
+	4,  // 3: sitefs.record.Metadata.inheritance:type_name -> sitefs.record.Inheritance
+	8,  // 4: sitefs.record.AccessChange.rights:type_name -> sitefs.record.RightsChange
+	6,  // 5: sitefs.record.AccessChange.gain_stamps:type_name -> sitefs.record.GainStamp
+	10, // 6: sitefs.record.Lineage.members:type_name -> sitefs.record.FileName
+	3,  // 7: sitefs.record.Lineage.revocations:type_name -> sitefs.record.Metadata
+	18, // 8: sitefs.record.Lineage.revocation_sequences:type_name -> sitefs.record.Lineage.RevocationSequencesEntry
+	3,  // 9: sitefs.record.Version.metadata:type_name -> sitefs.record.Metadata
+	0,  // 10: sitefs.record.Version.content:type_name -> sitefs.record.Content
+	2,  // 11: sitefs.record.Version.streams:type_name -> sitefs.record.Stream
+	12, // 12: sitefs.record.Version.replaced:type_name -> sitefs.record.Version
+	9,  // 13: sitefs.record.Version.author:type_name -> sitefs.record.Author
+	10, // 14: sitefs.record.Version.moved_to:type_name -> sitefs.record.FileName
+	10, // 15: sitefs.record.Version.moved_from:type_name -> sitefs.record.FileName
+	10, // 16: sitefs.record.Version.previous_names:type_name -> sitefs.record.FileName
+	11, // 17: sitefs.record.Version.predecessors:type_name -> sitefs.record.PutReference
+	10, // 18: sitefs.record.Version.document_names:type_name -> sitefs.record.FileName
+	12, // 19: sitefs.record.Entry.version:type_name -> sitefs.record.Version
+	12, // 20: sitefs.record.EntryHeader.head:type_name -> sitefs.record.Version
+	12, // 21: sitefs.record.EntryHeader.history:type_name -> sitefs.record.Version
+	16, // 22: sitefs.record.EntryHeader.manifests:type_name -> sitefs.record.Manifest
+	12, // 23: sitefs.record.EntryHeader.parent:type_name -> sitefs.record.Version
+	12, // 24: sitefs.record.EntryHeader.tombstones:type_name -> sitefs.record.Version
+	15, // 25: sitefs.record.EntryHeader.put_conditions:type_name -> sitefs.record.PutCondition
+	17, // 26: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
+	1,  // 27: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1982,7 +2052,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

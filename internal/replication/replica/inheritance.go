@@ -1,0 +1,20 @@
+package replica
+
+import (
+	"sitefs/internal/filesystem/merge"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/storage/record"
+)
+
+// DescribeInheritance returns Metadata.inheritance for a new file or directory with metadata in directoryID. replaced is the
+// deleted file whose name it takes, or nil.
+func (v *View) DescribeInheritance(directoryID uint64, metadata *record.Metadata, replaced *record.Version) *record.Inheritance {
+	if len(metadata.SecurityDescriptor) == 0 || v.FormatVersion() < namespace.FormatVersion5 {
+		return nil
+	}
+	directory, _ := v.replica.getDirectory(directoryID) // After an error, every revocation counts as unseen.
+	return &record.Inheritance{
+		SeenRevocationIds:     merge.ListForeignRevocationIDs(directory.GetMetadata(), v.replica.config.Site),
+		ReplacedSecurityStamp: replaced.GetMetadata().GetSecurityStamp(),
+	}
+}
