@@ -7,3 +7,6 @@
 - **Remains:** By the code, a revocation that was made before the delete counts as seen if it arrives after the delete is stored and before the new file's first flush. A new file with a DACL of its own is still another document.
 - **Test:** `test/regression/access/recreating_save_drops_revocation.py`, and `TestEffectiveAccessMatchesModel`.
 - **Regressions:** rights2-1 and rights2-2, whose fix narrows the case of the inherited DACL.
+- **Second fix:** A create records the security stamp of the file that its client had deleted, so a revocation that arrives before the first flush counts as unseen. A new file with another, inherited DACL starts a branch of the
+  document, as after a rename to a backup name, so a racing revocation reaches it before or after the application sets the old ACL again. Cost: a file that its user deletes and creates within 15 s gets racing revocations even if it is
+  meant as another file. `access/slow_recreating_save_drops_revocation.py` failed without the fix.
