@@ -97,6 +97,8 @@ func (r *directoryRace) savePackage(user client, style string, members packageMe
 		r.removeTree(user, packagePath)
 		require.NoError(r.t, user.rename(newPath, packagePath))
 		return
+	case "unrelated-backup":
+		oldPath = "previous"
 	case "keep-backup":
 		oldPath = "plan~.pkg"
 		if _, err := user.volume.Stat(user.identity, oldPath); err == nil {
@@ -320,7 +322,7 @@ func TestSwapOfPackageAppearsWhole(t *testing.T) {
 		saver, reader := r.gateways[0].getClient("saver"), r.gateways[1].getClient("reader")
 		r.writeTree(saver, packagePath, originalMembers)
 		r.runScript("sync; A latency " + r.chooseOption("1ms", "50ms") + "; A fail-puts " + r.chooseOption("0", "3", "8"))
-		r.savePackage(saver, r.chooseOption("swap", "keep-backup"), withMember(originalMembers, "data/added.bin", "added"))
+		r.savePackage(saver, r.chooseOption("swap", "keep-backup", "unrelated-backup"), withMember(originalMembers, "data/added.bin", "added"))
 		original, err := reader.volume.Stat(reader.identity, packagePath)
 		require.NoError(r.t, err)
 		for isSwapped := false; !isSwapped; r.runScript("wait 10ms") {

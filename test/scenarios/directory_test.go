@@ -43,6 +43,25 @@ func TestRemovalBehindALongUploadDelaysNoSave(t *testing.T) {
 	}
 }
 
+func TestRespelledDirectoryDoesNotWaitForTheHistoryOfAReplacedFile(t *testing.T) {
+	for _, fault := range []string{"wait 1s", "B crash", "wait 3100ms; B crash"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, false)
+			var allowsPacks atomic.Bool
+			c.gateways[1].restartWithRefusals(func(key string, isPut bool) error {
+				if isPut && !allowsPacks.Load() && strings.Contains(key, "packs/") {
+					return errLinkDown
+				}
+				return nil
+			})
+			c.runScript("B mkdir p; B write p/scan v1; sync; B write p/scan scan*3000000; B delete p/scan; B delete p; B mkdir P; B.colleague write p/f b")
+			c.runScript(fault + "; wait 20s; A read p/f => b; A list => P; B list => P; B list P => f")
+			allowsPacks.Store(true)
+			c.runScript("tree => P/f=b")
+		})
+	}
+}
+
 func encodeOwnedDescriptor(owner uint32) []byte {
 	dacl := &security.ACL{Entries: []security.ACE{{Mask: security.FileModify, SID: security.NewSID(5, 21, 9)}}}
 	return (&security.Descriptor{Owner: security.NewSID(5, 21, owner), DACL: dacl}).Encode()

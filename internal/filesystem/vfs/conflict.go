@@ -42,6 +42,9 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 		save.incoming.Content, save.incoming.SaveId = check.rebased, GetMergedSaveID(save.draft.Version)
 		t.emit(Event{Kind: EventModified, Path: t.GetChildPath(save.key.DirectoryID, drafted.Name), Node: v.findFile(save.key).getID(), HasNewData: true})
 	}
+	if save.draft != nil && !save.draft.IsNew && !save.shown.IsLive() { // Another site has removed the name while the file was open.
+		t.emit(Event{Kind: EventAdded, Path: t.GetChildPath(save.key.DirectoryID, drafted.Name)})
+	}
 	version, err := write()
 	t.onCommit(func() { v.counters.saves.Add(1) })
 	if err != nil || namespace.IsDisposable(save.key.Name, version) {

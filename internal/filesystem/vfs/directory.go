@@ -64,11 +64,8 @@ func (h *directoryHandle) Node() NodeID     { return h.node.id }
 func (h *directoryHandle) WasCreated() bool { return h.wasCreated }
 
 func (h *directoryHandle) Path() (path string) {
-	_ = h.volume.readIn(h.opened.Id, func(view *replica.View) (err error) {
-		if path, err = view.GetPath(h.opened.Id); err != nil {
-			path = getDirectoryPath(view, h.opened)
-		}
-		path = substituteHiddenNames(view, h.client, h.opened.Id, path)
+	_ = h.volume.readIn(h.opened.Id, func(view *replica.View) error {
+		path = substituteHiddenNames(view, h.client, h.opened.Id, h.getStoredPath(view))
 		return nil
 	})
 	return path

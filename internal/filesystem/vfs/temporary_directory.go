@@ -138,3 +138,26 @@ func substituteHiddenNames(view *replica.View, client Client, directoryID uint64
 	}
 	return clientPath
 }
+
+// StoredPathHandle is implemented by the handles of live directories.
+type StoredPathHandle interface {
+	// GetStoredPath is Handle.Path without substitute names, as events have it.
+	GetStoredPath() string
+}
+
+// GetStoredPath implements StoredPathHandle.
+func (h *directoryHandle) GetStoredPath() (storedPath string) {
+	_ = h.volume.readIn(h.opened.Id, func(view *replica.View) error { // The callback returns no error.
+		storedPath = h.getStoredPath(view)
+		return nil
+	})
+	return storedPath
+}
+
+func (h *directoryHandle) getStoredPath(view *replica.View) string {
+	storedPath, err := view.GetPath(h.opened.Id)
+	if err != nil {
+		return getDirectoryPath(view, h.opened)
+	}
+	return storedPath
+}

@@ -67,6 +67,12 @@ func (r *Reconciliation) CompleteMake(change *record.Change) (isCreated bool, er
 		r.Retire(removal)
 	}
 	r.mergeDirectory(change, existing)
+	if removal != nil && operation.Name != existing.Name && !namespace.AreDistinctNames(operation.Name, existing.Name) {
+		r.stageOperation(&record.DirectoryOperation{
+			Kind: record.DirectoryOperation_KIND_MOVE, DirectoryId: existing.Id, ParentId: existing.ParentId, Name: operation.Name,
+			PreviousMoveId: existing.LastMoveId, User: operation.User, SeenSequence: r.Position(),
+		})
+	}
 	return false, nil
 }
 

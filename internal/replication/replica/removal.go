@@ -83,7 +83,7 @@ func (v *View) AwaitsOnlyRemoval(change *record.Change) bool {
 }
 
 // CanPrecedeRemoval reports whether such a make would find its name free in the feed, or merge with the directory that
-// is being removed without a visible difference.
+// is being removed without a visible difference. CompleteMake gives that the new spelling.
 func (r *Reconciliation) CanPrecedeRemoval(change *record.Change) (bool, error) {
 	operation := change.GetDirectoryOperation()
 	existing, err := r.replica.config.Index.GetSubdirectory(namespace.NewKey(operation.ParentId, operation.Name))
@@ -99,7 +99,7 @@ func (r *Reconciliation) CanPrecedeRemoval(change *record.Change) (bool, error) 
 		return true, nil
 	}
 	made, old := operation.Metadata, existing.Metadata
-	isEqual := operation.Name == existing.Name && bytes.Equal(made.GetSecurityDescriptor(), old.GetSecurityDescriptor()) &&
+	isEqual := !namespace.AreDistinctNames(operation.Name, existing.Name) && bytes.Equal(made.GetSecurityDescriptor(), old.GetSecurityDescriptor()) &&
 		made.GetAttributes() == old.GetAttributes() &&
 		bytes.Equal(made.GetExtendedAttributes(), old.GetExtendedAttributes()) && len(existing.Streams) == 0
 	removal := r.getAwaitedRemoval(change, existing)

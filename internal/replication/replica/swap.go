@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"path"
 	"slices"
 
 	"sitefs/internal/filesystem/namespace"
@@ -16,7 +17,7 @@ import (
 // maxSwapFileCount bounds the files that a swap waits for. A larger directory is no package.
 const maxSwapFileCount = 4096
 
-// IsMoveAside reports whether change renames a stored directory as a swap would.
+// IsMoveAside reports whether change renames a stored directory as a swap would. The backup of a package, which has an extension, can have any name.
 func (v *View) IsMoveAside(change *record.Change) bool {
 	operation := change.GetDirectoryOperation()
 	if operation.GetKind() != record.DirectoryOperation_KIND_MOVE {
@@ -30,7 +31,8 @@ func (v *View) IsMoveAside(change *record.Change) bool {
 	}
 	source, target := namespace.GetDirectoryKey(stored), namespace.NewKey(operation.ParentId, operation.Name)
 	isInTemporaryDirectory := parent != nil && namespace.IsTemporaryDirectory("", parent.Name)
-	return isInTemporaryDirectory || namespace.IsTemporaryDirectory(parent.GetName(), operation.Name) || source != target && savestep.IsDerivedName(target, source)
+	mayBeBackup := savestep.IsDerivedName(target, source) || path.Ext(source.Name) != "" && target.DirectoryID == source.DirectoryID
+	return isInTemporaryDirectory || namespace.IsTemporaryDirectory(parent.GetName(), operation.Name) || source != target && mayBeBackup
 }
 
 // delaySwap runs before the directory with id is moved to key. If a pending move frees that name, that waits for the directory's files.

@@ -28,8 +28,8 @@ type watcher struct {
 	filter      uint32
 	isRecursive bool
 	capacity    int
-	// key is the folded path of the directory. It is guarded by watcherTable.mu.
-	key string
+	// key is the folded path of the directory for its client, and storedKey that for all others. Both are guarded by watcherTable.mu.
+	key, storedKey string
 
 	mu       sync.Mutex
 	buffered notification

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/platform"
 	"sitefs/internal/server/smb/files/names"
 )
@@ -83,11 +84,19 @@ func (t *watcherTable) add(w *watcher) {
 
 func (t *watcherTable) insertLocked(w *watcher) {
 	w.key = names.Fold(w.open.handle.Path())
-	group := cmp.Or(t.byDirectory[w.key], &watcherGroup{})
-	group.watchers = append(group.watchers, w)
-	t.byDirectory[w.key] = group
-	t.count.Add(1)
+	w.storedKey = w.key
+	if handle, ok := w.open.handle.(vfs.StoredPathHandle); ok {
+		w.storedKey = names.Fold(handle.GetStoredPath())
+	}
+	for _, key := range w.listKeys() {
+		group := cmp.Or(t.byDirectory[key], &watcherGroup{})
+		group.watchers = append(group.watchers, w)
+		t.byDirectory[key] = group
+		t.count.Add(1)
+	}
 }
+
+func (w *watcher) listKeys() []string { return slices.Compact([]string{w.key, w.storedKey}) }
 
 func (t *watcherTable) remove(w *watcher) {
 	t.mu.Lock()
@@ -96,7 +105,13 @@ func (t *watcherTable) remove(w *watcher) {
 }
 
 func (t *watcherTable) removeLocked(w *watcher) {
-	group := t.byDirectory[w.key]
+	for _, key := range w.listKeys() {
+		t.removeKeyLocked(w, key)
+	}
+}
+
+func (t *watcherTable) removeKeyLocked(w *watcher, key string) {
+	group := t.byDirectory[key]
 	if group == nil {
 		return
 	}
@@ -104,7 +119,7 @@ func (t *watcherTable) removeLocked(w *watcher) {
 	case index < 0:
 		return
 	case len(group.watchers) == 1:
-		delete(t.byDirectory, w.key)
+		delete(t.byDirectory, key)
 	default:
 		group.watchers = slices.Delete(group.watchers, index, index+1)
 	}
@@ -139,7 +154,7 @@ func (t *watcherTable) updatePaths(oldPath string) []*watcher {
 // followRename calls updatePaths for the directory of w, unless w is registered under path.
 func (t *watcherTable) followRename(w *watcher, path string) {
 	t.mu.RLock()
-	key := w.key
+	key := w.storedKey
 	t.mu.RUnlock()
 	if key != names.Fold(path) {
 		t.updatePaths(key)
