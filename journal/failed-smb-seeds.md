@@ -19,7 +19,7 @@ Five seeds were left from 82c98c68. A sweep of b9b7e1f5 from seed 100,000 added 
 | 400337, after the other fixes | A device empties the file, a colleague saves on top of that, the gateway restarts, and the first writes less | Recovery resumed the session from the colleague's version, whose last bytes remained | A session with no content resumes from an empty base |
 | 6289 | Linux overwrites after lost writes, and its `fsync` is skipped | The model then lacked the FLUSH of `open`. The kernel's `cifs_setattr_nounix` sends it before it sets the size | c00e3458 had corrected the model |
 
-Seeds 105592, 278 and 1544 also had an empty version, and were not traced further. Each fix has a test in `simulated_seeds_test.go` or `TestRules` that failed without it.
+Seeds 105592, 278 and 1544 also had an empty version, [from simulation-4 too](bugs/lead-24.md). Each fix has a test in `simulated_seeds_test.go` or `TestRules` that failed without it.
 The seeds of 82c98c68 and b9b7e1f5 pass with the first four fixes and that of the sequential save patched into their commits. That proves little: so do 6289 and 102286, whose causes the patch does not touch.
 
 ## A sequential save

@@ -43,7 +43,7 @@ Median of a 4 KiB write by a Python client to a single gateway, in µs, two runs
 | Sequential | 108, 91 | 140, 122 |
 | With about 4,000 separate unflushed ranges | 152, 83 | 868, 862 |
 
-The encoding takes time in the number of ranges, so beyond 16,384 the handles are not reclaimed. A read or a size query through a durable write handle journals a record if it changes the state,
+Those figures precede [the encoding in chunks](bugs/restart2-2.md). A read or a size query through a durable write handle journals a record if it changes the state,
 and in a pair it then waits for the standby. That was not measured.
 
 A model tester measured the gateway's CPU time for 3,000 random 512-byte requests through a durable write handle. See [restart2-2](bugs/restart2-2.md).

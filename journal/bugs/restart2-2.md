@@ -2,6 +2,7 @@
 
 - **Found by:** a tester (a model).
 - **Showed as:** after 17,000 scattered writes and a clean stop, the reclaim failed and the writes were a cut-off save. df049876 passes.
-- **Cause:** each request encodes all ranges of the file, so `maxStateLength` bounds them. [The journaled state](../session-state.md#cost) has the measured cost below that limit.
-- **Still open:** a higher limit would slow each request further. A fix needs an encoding whose time depends only on the changed ranges. It was not tried.
-- **Test:** `test/regression/run.py restart2-2`, an expected failure.
+- **Cause:** each request encoded all ranges of the file, so a limit bounded them. See [the journaled state](../session-state.md#cost).
+- **Fix:** the limit is gone. A write map keeps its encoding in chunks of up to 256 extents, and a request encodes only those that it has changed. A large state gets fewer checkpoints.
+- **Cost:** each request still copies and compares the encoded state, about 5 bytes for each range. The state's version is 2.
+- **Test:** `test/regression/run.py restart2-2`, which failed before, and `TestEncodingFollowsEachChangeOfManyExtents`.

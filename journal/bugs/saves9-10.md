@@ -3,5 +3,6 @@
 - **Found by:** A model tester of the fixes to stale saves and readers.
 - **Symptom:** Another device read the update under a lock, and a new open then read the old bytes. A cut-off save has it.
 - **Cause:** Only a session with writes of its own saves an abandoned update.
-- **Open.** No fix was tried.
-- **Test:** `test/regression/run.py saves9-10`.
+- **Fix:** A session records that its device has released every lock that guarded its writes. If another locking session has merged all of them, and they change at most half of the file, the end of the handle saves them.
+- **Cost and limits:** None measured. An update that the lost device has continued, or that a restart has lost, is still saved only by the other device's next write.
+- **Test:** `test/regression/run.py saves9-10`, which failed before, and `TestLostWriterSavesOnlyFinishedUpdateThatAnotherHasMerged`.

@@ -48,7 +48,7 @@ func (v streamVisitor) visitSession(s *Session, c *statecodec.Codec) {
 	visitRanges(c, &s.overlaid, &s.unread, &s.accepted)
 	statecodec.Pointer(c, &s.beforeOverlay, v.visitSequentialSave)
 	statecodec.Slice(c, &s.readVector, v.visitWriteID)
-	c.Bool(&s.isCounterPrivate, &s.hasRead, &s.hasReadFirst, &s.hasReadView, &s.hasReadSinceMerge, &s.hasReadBeforeMerge, &s.hasLocked, &s.hasQueriedSize, &s.lacksHeader)
+	c.Bool(&s.isCounterPrivate, &s.hasRead, &s.hasReadFirst, &s.hasReadView, &s.hasReadSinceMerge, &s.hasReadBeforeMerge, &s.hasLocked, &s.hasQueriedSize, &s.lacksHeader, &s.isLost)
 	statecodec.Integer(c, &s.queriedSize)
 	v.visitWriteID(&s.blindTruncation, c)
 	v.visitWriteID(&s.emptiedBy, c)
@@ -107,37 +107,7 @@ func (v streamVisitor) visitState(s *state, c *statecodec.Codec) {
 	v.visitWriteID(&s.end.setBy, c)
 	v.visitWriteID(&s.end.truncatedBy, c)
 	if c.IsPresent(s.writes.byOffset != nil) {
-		length := 0
-		if !c.IsDecoding() {
-			length = s.writes.byOffset.Len()
-		}
-		statecodec.Integer(c, &length) // Outside the section, a new extent changes only its own bytes there.
-		c.Section(func() { v.visitWrites(&s.writes, length, c) })
-	}
-}
-
-func (v streamVisitor) visitWrites(writes *writeMap, length int, c *statecodec.Codec) {
-	var e extent
-	var offset int64
-	var id writeID
-	visitExtent := func() {
-		if c.Range(&e.Start, &e.End, &offset); c.IsPresent(e.id != id) {
-			id = e.id
-			v.visitWriteID(&id, c)
-		}
-		e.id = id
-	}
-	if c.Reserve(length); !c.IsDecoding() {
-		for e = range writes.listOverlapping(rangeFrom(0)) {
-			visitExtent()
-		}
-		return
-	}
-	for *writes = newWriteMap(); length > 0 && c.IsValid(); length-- {
-		e = extent{}
-		if visitExtent(); e.id.session != nil {
-			writes.insert(e)
-		}
+		s.writes.visit(s.vector, c)
 	}
 }
 

@@ -2,14 +2,6 @@ package openfile
 
 import "slices"
 
-// GetLength returns the greatest number of extents in a state of s, to which the time of Visit is proportional.
-func (s *Stream) GetLength() (length int) {
-	for _, listed := range s.listStates() {
-		length = max(length, listed.getLength())
-	}
-	return length
-}
-
 // FindEqualFlush returns the head or draft that has the bytes of content, if that is the Content of a session without
 // unflushed writes. Otherwise it returns 0.
 func (s *Stream) FindEqualFlush(content ContentID) ContentID {

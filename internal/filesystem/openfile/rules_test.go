@@ -51,6 +51,9 @@ func TestRules(t *testing.T) {
 		"locked writes that another has merged outlive their session": {
 			steps:   "A:lock, A:write 0 1, B:lock, B:read, A:abort, C:open, C:lock, C:read, C:write 0 1, B:lock, B:read, B:write 1 2, B:close, C:close",
 			current: "CBoo"},
+		"a read replaces the writes of a lost session that another has not seen": {
+			steps:   "A:write 0 2, B:read, A:abort, C:open, C:read, C:write 0 1, B:read, B:write 3 4, B:close, C:close",
+			current: "CooB"},
 		"a displaced session updates the closed save that it reads": {
 			steps:   "A:write 0 5, A:flush, C:timer, B:write 0 2, B:close, A:read, A:write 3 4, A:close",
 			current: "BBoA", copies: "AAAAA", reported: "AAAAA"},

@@ -25,6 +25,8 @@ type Session struct {
 	accepted rangeSet
 	// counter is that of the last write, and flushedCounter that of the last flushed one.
 	counter, flushedCounter uint64
+	// isLost means that the session has ended with unflushed writes.
+	isLost bool
 	// isCounterPrivate means that no other state includes the last write, so that the next can share its writeID.
 	isCounterPrivate bool
 	// readVector is that of the view at the last read or load, if hasRead is set.
@@ -140,6 +142,11 @@ func (s *Session) mergeSource(source version, effects *Effects) {
 	}
 	s.recordDisplacement(m, effects)
 	s.view.applyMerge(m)
+	s.copyMerge(m, effects)
+}
+
+// copyMerge follows the change of the view by m.
+func (s *Session) copyMerge(m merge, effects *Effects) {
 	s.hasReadSinceMerge, s.isolated.hasMerged = false, true
 	s.hasReadBeforeMerge = s.hasReadBeforeMerge || s.hasRead && !s.IsDirty()
 	for _, r := range m.listChangedRanges() {
@@ -185,6 +192,7 @@ func (s *Session) Read(r Range) (parts []Part, effects Effects) {
 	for _, source := range s.listSources() {
 		if !s.isUnseenByRead(source, r) {
 			s.mergeSource(source, &effects)
+			s.replaceLostWrites(source, &effects)
 		}
 	}
 	s.readVector, s.hasRead, s.hasReadView, s.hasReadSinceMerge = s.view.vector, true, true, true
@@ -282,7 +290,7 @@ func (s *Session) Close() (effects Effects) {
 	s.isolated.releaseOverwritten(&effects)
 	stream.sessions = slices.DeleteFunc(stream.sessions, func(other *Session) bool { return other == s })
 	*s = Session{
-		Owner: s.Owner, number: s.number, readVector: s.readVector, hasRead: s.hasRead, hasReadFirst: s.hasReadFirst,
+		Owner: s.Owner, number: s.number, isLost: s.IsDirty(), readVector: s.readVector, hasRead: s.hasRead, hasReadFirst: s.hasReadFirst,
 		hasReadView: s.hasReadView, hasReadBeforeMerge: s.hasReadBeforeMerge, hasLocked: s.hasLocked,
 	}
 	stream.releaseUnused(&effects)

@@ -72,6 +72,8 @@ const treeDegree = 16
 type writeMap struct {
 	// Invariant: both trees have the same extents. byWrite lets a merge visit only those that are new.
 	byOffset, byWrite *btree.BTreeG[extent]
+	// chunks is empty until the first encoding. Its last element then ends at math.MaxInt64.
+	chunks *[]encodedChunk
 }
 
 func newWriteMap() writeMap {
@@ -81,11 +83,14 @@ func newWriteMap() writeMap {
 		byWrite: btree.NewWithFreeListG(treeDegree, func(a, b extent) bool {
 			return cmp.Or(cmp.Compare(a.id.session.number, b.id.session.number), cmp.Compare(a.id.counter, b.id.counter), cmp.Compare(a.End, b.End)) < 0
 		}, noFreeNodes),
+		chunks: new([]encodedChunk),
 	}
 }
 
-// clone takes constant time, because the trees are copied on write.
-func (m writeMap) clone() writeMap { return writeMap{m.byOffset.Clone(), m.byWrite.Clone()} }
+// clone copies only the list of chunks, because the trees are copied on write.
+func (m writeMap) clone() writeMap {
+	return writeMap{m.byOffset.Clone(), m.byWrite.Clone(), new(slices.Clone(*m.chunks))}
+}
 
 // listOverlapping returns the whole extents that overlap r, in order.
 func (m writeMap) listOverlapping(r Range) iter.Seq[extent] {
@@ -118,6 +123,7 @@ func (m writeMap) set(added extent) {
 	for _, e := range slices.Collect(m.listOverlapping(Range{added.Start - 1, added.End + 1})) {
 		m.byOffset.Delete(e)
 		m.byWrite.Delete(e)
+		m.invalidateChunk(e)
 		if e.id == added.id {
 			added.Range = Range{min(added.Start, e.Start), max(added.End, e.End)}
 			continue
@@ -132,5 +138,6 @@ func (m writeMap) insert(e extent) {
 	if !e.isEmpty() {
 		m.byOffset.ReplaceOrInsert(e)
 		m.byWrite.ReplaceOrInsert(e)
+		m.invalidateChunk(e)
 	}
 }

@@ -59,6 +59,33 @@ func (c *Codec) fail(format string, arguments ...any) {
 	c.err, c.current = cmp.Or(c.err, fmt.Errorf("encoded state has "+format, arguments...)), nil
 }
 
+// Require fails the pass with the problem described by detail unless condition holds, which it returns.
+func (c *Codec) Require(condition bool, detail string) bool {
+	if !condition {
+		c.fail("%s", detail)
+	}
+	return condition
+}
+
+// EncodeFragment returns the encoding of what visit visits, which has no pointer or section.
+func EncodeFragment(visit func(*Codec)) []byte {
+	c := &Codec{}
+	visit(c)
+	return slices.Clone(c.current)
+}
+
+// AppendFragments encodes count results of EncodeFragment. Decoding calls their visit functions instead.
+func (c *Codec) AppendFragments(count int, getFragment func(index int) []byte) {
+	byteCount := 0
+	for index := range count {
+		byteCount += len(getFragment(index))
+	}
+	c.current = slices.Grow(c.current, byteCount)
+	for index := range count {
+		c.current = append(c.current, getFragment(index)...)
+	}
+}
+
 // Section puts what visit visits into a new section, and returns the index of that.
 func (c *Codec) Section(visit func()) (index int) {
 	outer, index := c.current, c.usedSectionCount
@@ -184,8 +211,8 @@ func (c *Codec) Range(start, end, offset *int64) {
 	*offset = *end
 }
 
-// Reserve makes room for rangeCount typical ranges.
-func (c *Codec) Reserve(rangeCount int) {
+// reserve makes room for rangeCount typical ranges.
+func (c *Codec) reserve(rangeCount int) {
 	const rangeBytes = 8
 	if !c.isDecoding {
 		c.current = slices.Grow(c.current, rangeCount*rangeBytes)
@@ -197,7 +224,7 @@ func Ranges[S ~[]T, T any](c *Codec, list *S, getBounds func(*T) (start, end *in
 	const minSectionLength = 16
 	length, offset := len(*list), int64(0)
 	visit := func() {
-		c.Reserve(length)
+		c.reserve(length)
 		for index := 0; index < length && c.IsValid(); index++ {
 			if c.isDecoding {
 				*list = append(*list, *new(T))

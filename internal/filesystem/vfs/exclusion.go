@@ -129,6 +129,7 @@ func (h *fileHandle) UnlockRange(ctx context.Context, offset, length uint64) {
 		return hidden == nil
 	})
 	if hidden == nil {
+		h.recordFinishedUpdate(released)
 		return
 	}
 	// The draft holds only the start of the update if writes have followed it, so the timer must not find
@@ -142,5 +143,15 @@ func (h *fileHandle) UnlockRange(ctx context.Context, offset, length uint64) {
 	})
 	if err != nil {
 		h.volume.config.Logger.Warn("cannot publish a file after its lock was released", "path", h.Path(), "error", err)
+	}
+}
+
+// recordFinishedUpdate follows the removal of released, which may be nil.
+func (h *fileHandle) recordFinishedUpdate(released *exclusion) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	isGuarding := func(e *exclusion) bool { return e.holder.client == h.client && e.guarded != nil }
+	if released != nil && released.guarded != nil && h.session.isDirty() && !slices.ContainsFunc(h.node.exclusions, isGuarding) {
+		h.session.isUpdateFinished = true
 	}
 }

@@ -8,12 +8,15 @@ import (
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
+	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
 
 // timerLockTimeout keeps a file that is busy with a slow request from delaying the timers of the others.
 const timerLockTimeout = 10 * time.Millisecond
+
+const overwritePollInterval = 50 * time.Millisecond
 
 // Unless they say otherwise, the functions in this file need the node's operationLock.
 
@@ -229,7 +232,10 @@ func (b *branch) startTimer() {
 func (v *Volume) publishEarlierDrafts(ctx context.Context, client Client, directoryID uint64, changed *node, trigger openfile.Trigger) {
 	for _, b := range v.draftsByClient.listBranches(client) {
 		file := b.node
-		if file == changed || file.directoryID.Load() != directoryID || file.operationLock.Acquire(ctx) != nil {
+		if file == changed || file.directoryID.Load() != directoryID {
+			continue
+		}
+		if b.waitForOverwrite(ctx); file.operationLock.Acquire(ctx) != nil {
 			continue
 		}
 		_ = b.publishIfDue(ctx, trigger) // The timer retries, and logs the error.
@@ -237,8 +243,30 @@ func (v *Volume) publishEarlierDrafts(ctx context.Context, client Client, direct
 	}
 }
 
-// publishEarlierDrafts is Volume.publishEarlierDrafts for a change of the handle's file.
+// waitForOverwrite returns once the first flush of an open overwrite is followed by a write or a close, or is old enough for
+// the timer. Until then it may be the start of a save, which another program's change must not publish. The caller holds no lock.
+func (b *branch) waitForOverwrite(ctx context.Context) {
+	isUndecided := func() bool {
+		b.node.mu.Lock()
+		defer b.node.mu.Unlock()
+		if b.flushedOverwriter == nil || b.volume.now().Sub(b.firstFlushTime).Abs() >= openfile.IdleInterval {
+			return false
+		}
+		s := b.findDeviceSession("", *b.flushedOverwriter)
+		return s != nil && !s.isDirty() && s.unfinished.isOverwrite && s.unfinished.base.GetSaveId() == b.base.version.GetSaveId()
+	}
+	for backoff := (platform.Backoff{Minimum: time.Millisecond, Maximum: overwritePollInterval}); isUndecided(); {
+		if backoff.Sleep(ctx, b.volume.config.Runtime) != nil {
+			return
+		}
+	}
+}
+
+// publishEarlierDrafts is Volume.publishEarlierDrafts for a change of the handle's file. A file browser's cache has no order.
 func (h *fileHandle) publishEarlierDrafts(ctx context.Context, trigger openfile.Trigger) {
+	if name := h.openedKey.Name; namespace.IsEphemeral(name) && !namespace.IsLockFile(name) {
+		return
+	}
 	h.volume.publishEarlierDrafts(ctx, h.client, h.node.directoryID.Load(), h.node, trigger)
 }
 

@@ -56,6 +56,8 @@ type session struct {
 	// hasEmptied is set if those changes have emptied the stream. removedStreams are the named streams that go with that.
 	hasEmptied     bool
 	removedStreams []*record.Stream
+	// isUpdateFinished is set if the device has released every lock that has guarded those changes.
+	isUpdateFinished bool
 	// refusalErr is the cause of state.IsIncomplete.
 	refusalErr error
 	// hasPendingLock is set while state.Lock waits for the end of openStream.isWriting.

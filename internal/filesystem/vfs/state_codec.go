@@ -16,7 +16,7 @@ import (
 // each other field is recovered.
 
 // stateVersion must change with what this file or openfile.Stream.Visit visits. Handles of any other are not reclaimed.
-const stateVersion = 1
+const stateVersion = 2
 
 // fileState is a node's part of the state. Encoding needs both locks of the node. Decoding makes objects that no node or
 // volume has, that retain nothing, and whose handles have only a recoveryID and the visited fields.
@@ -215,7 +215,7 @@ func (s *session) visit(c *statecodec.Codec) {
 	statecodec.Integer(c, &s.recoveryID)
 	visitClient(&s.client, c)
 	statecodec.Slice(c, &s.writers, visitHandleReference)
-	c.Bool(&s.isRollbackJournal)
+	c.Bool(&s.isRollbackJournal, &s.isUpdateFinished)
 	statecodec.Pointer(c, &s.unfinished.writer, (*fileHandle).visit)
 	statecodec.SharedMessage(c, &s.unfinished.base)
 	c.Bool(&s.unfinished.isOverwrite)

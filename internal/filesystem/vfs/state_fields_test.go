@@ -59,7 +59,7 @@ var stateFields = map[string]statefields.Fields{
 	"vfs.unloadedBase":  {Recorded: "replacement precedesReads isLocked mayBeLoaded written unread"},
 	"vfs.replacement":   {Recorded: "client version", Derived: "directoryID kind"},
 	"vfs.session": {
-		Recorded: "state client writers times hasEmptied removedStreams isRollbackJournal evidence unfinished recoveryID",
+		Recorded: "state client writers times hasEmptied removedStreams isRollbackJournal isUpdateFinished evidence unfinished recoveryID",
 		Derived:  "stream handleCount hasPendingLock log",
 		Refusing: "refusalErr isLogOutdated",
 	},
@@ -71,12 +71,12 @@ var stateFields = map[string]statefields.Fields{
 
 	"openfile.Stream": {Recorded: "head headAuthor drafts sessions copies replaced abandoned lastID compactedLength", Derived: "planned"},
 	"openfile.Session": {
-		Recorded: "Owner stream number written view overlay overlaid beforeOverlay unread counter flushedCounter isCounterPrivate readVector hasRead " +
+		Recorded: "Owner stream number written view overlay overlaid beforeOverlay unread counter flushedCounter isLost isCounterPrivate readVector hasRead " +
 			"accepted hasReadFirst hasReadView hasReadSinceMerge hasReadBeforeMerge hasLocked queriedSize hasQueriedSize blindTruncation lacksHeader emptiedBy refusal isolated",
 	},
 	"openfile.version":         {Recorded: "state content"},
 	"openfile.state":           {Recorded: "vector writes end"},
-	"openfile.writeMap":        {Recorded: "byOffset", Derived: "byWrite"},
+	"openfile.writeMap":        {Recorded: "byOffset", Derived: "byWrite chunks"},
 	"openfile.writeID":         {Recorded: "session counter"},
 	"openfile.endOfFile":       {Recorded: "size setBy truncatedBy"},
 	"openfile.Range":           {Recorded: "Start End"},

@@ -3,7 +3,6 @@ package vfs
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -19,18 +18,16 @@ import (
 // with the logs of the buffers that it has changed, or else the records of those handles say that they are lost.
 
 const (
-	// maxStateLength bounds the time that each request spends on the encoding. See openfile.Stream.GetLength.
-	maxStateLength = 1 << 14
-	// stateCheckpointInterval is the number of records from one checkpoint to the next. The earlier interval stays in the
+	// stateCheckpointInterval is the least number of records from one checkpoint to the next. The earlier interval stays in the
 	// journal, because a standby may lack the bytes of the latest writes, which have not been answered then.
 	stateCheckpointInterval = 64
+	// checkpointBytesPerRecord lengthens that interval for a large state.
+	checkpointBytesPerRecord = 2048
 	// stateLockTimeout is how long a read waits for the operationLock to record its effect.
 	stateLockTimeout = 100 * time.Millisecond
 	// logTagShift leaves room for the buffers of one state in a log's tag, whose other bits are the state's number.
 	logTagShift = 20
 )
-
-var errStateTooLarge = fmt.Errorf("a stream has more than %d separate changed ranges", maxStateLength)
 
 // stateLog is the journal's state of a file. It is guarded by node.mu.
 type stateLog struct {
@@ -111,9 +108,6 @@ func (n *node) planState(batch *logBatch) (_ *plannedState, err error) {
 // checkRecordable needs node.mu.
 func (b *branch) checkRecordable() (err error) {
 	for _, stream := range b.streams {
-		if stream.state.GetLength() > maxStateLength {
-			return errStateTooLarge
-		}
 		for _, content := range stream.contents {
 			if content.err != nil {
 				err = errors.New("an update of a buffer has failed")
@@ -129,9 +123,13 @@ func (r *fileRecord) describeChanges(planned *plannedState) *record.OpenFileStat
 	if slices.EqualFunc(previous, planned.sections, func(a, b []byte) bool { return string(a) == string(b) }) {
 		return nil
 	}
+	stateBytes := 0
+	for _, section := range planned.sections {
+		stateBytes += len(section)
+	}
 	message := &record.OpenFileState{
 		FileId: r.id, Number: r.state.number + 1, Version: stateVersion, SectionCount: uint32(len(planned.sections)),
-		IsCheckpoint: previous == nil || len(r.state.recordIDs) >= stateCheckpointInterval,
+		IsCheckpoint: previous == nil || len(r.state.recordIDs) >= max(stateCheckpointInterval, stateBytes/checkpointBytesPerRecord),
 		LogTags:      planned.logTags, ContentSections: planned.contentSections,
 	}
 	if message.IsCheckpoint {

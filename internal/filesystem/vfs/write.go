@@ -112,7 +112,7 @@ func (h *fileHandle) beginChange(c change) (writeTime time.Time) {
 		h.pinOtherReaders(!c.isResize && c.End > s.state.Size())
 	}
 	h.addWriter()
-	h.hasOwnChanges = true
+	h.hasOwnChanges, s.isUpdateFinished = true, false
 	h.node.endOverwriteStart()
 	h.advanceCache()
 	h.recordCacheWriter()

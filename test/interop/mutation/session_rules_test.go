@@ -44,6 +44,12 @@ var sessionMutations = map[string]edit{
 	"locked writes that another has merged outlive their session":            {"filesystem/openfile/session.go", "s.keepAbandonedWrites(&effects)", ""},
 	"an unflushed save that a device with two contents replaces is reported": {"filesystem/openfile/interleaved.go", " && !s.losesUnflushedSave(m)", ""},
 
+	"a read replaces the writes of a lost session that another has not seen": {"filesystem/openfile/session.go", "s.replaceLostWrites(source, &effects)", ""},
+	"a locked save in parts keeps an update that only its last part reaches": {"filesystem/openfile/write.go", "s.keepPendingVersion(id, effects)", ""},
+	"a locked save that ends before an update keeps nothing":                 {"filesystem/openfile/replaced.go", "if r.cause != causePendingBytes && d.vector", "if d.vector"},
+	"a lock and a read excuse a partial update":                              {"filesystem/openfile/replaced.go", "causeLockedBytes || r.cause == causeAcceptedBytes || ", "causeLockedBytes || "},
+	"also for an unflushed update":                                           {"filesystem/openfile/write.go", "s.keepHolder(e, id, causeAcceptedBytes, effects)", ""},
+
 	"a small update of unread bytes is reported": {"filesystem/openfile/replaced.go", "r.cause == causeUnreadBytes && r.isPartlyKeptBy(d)", "false"},
 	"a lock excuses a small update":              {"filesystem/openfile/replaced.go", "cause = causeLockedBytes", ""},
 	"a split save is kept whole":                 {"filesystem/openfile/replaced.go", "if author == replacer ||", "if true ||"},
