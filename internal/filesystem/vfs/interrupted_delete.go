@@ -22,7 +22,9 @@ func (t *transaction) recordRecentDelete(client Client, key namespace.Key, versi
 	}
 	own, err := t.volume.getOwnRecord(t.View, key, client)
 	if own != nil && !own.IsRenamedAside {
-		t.putRecord(makeRecentDeleteKey(key), &record.RecentDelete{Name: version.Name, User: client.User, DataId: namespace.GetDataID(version)})
+		deleted := &record.RecentDelete{Name: version.Name, User: client.User, DataId: namespace.GetDataID(version)}
+		t.putRecord(makeRecentDeleteKey(key), deleted)
+		t.onCommit(func() { t.volume.deletedFiles.setLastDelete(client, lastDelete{key, deleted, t.volume.now()}) })
 	}
 	return err
 }
@@ -50,17 +52,21 @@ func (v *Volume) reportRecentDeletes() error {
 	for index, deleted := range deletes {
 		v.updateRecords(func(t *transaction) error {
 			t.PutLocal(localKeys[index], nil)
-			key := parseNameKey(localKeys[index])
-			key.DirectoryID = t.ResolveDirectoryID(key.DirectoryID)
-			shown, err := t.Lookup(key)
-			isStillDeleted := shown.Version.GetIsTombstone() && !shown.Version.IsRenamed && namespace.GetDataID(shown.Version.Replaced) == deleted.DataId
-			if isStillDeleted && !v.IsUndoPending(shown.Version) {
-				t.ReportSinceVersion4(&record.Report{
-					Id: shown.Version.SaveId, Kind: record.Report_KIND_POSSIBLY_INTERRUPTED_SAVE, User: deleted.User, DirectoryId: key.DirectoryID, Name: deleted.Name,
-					Detail: "the gateway stopped just after this file was deleted; if a program was saving it, `sitefs restore` brings it back",
-				})
-			}
-			return err
+			return t.reportInterruptedDelete(parseNameKey(localKeys[index]), deleted, "the gateway stopped")
+		})
+	}
+	return err
+}
+
+// reportInterruptedDelete reports deleted, which cause has followed, if key is still unused.
+func (t *transaction) reportInterruptedDelete(key namespace.Key, deleted *record.RecentDelete, cause string) error {
+	key.DirectoryID = t.ResolveDirectoryID(key.DirectoryID)
+	shown, err := t.Lookup(key)
+	isStillDeleted := shown.Version.GetIsTombstone() && !shown.Version.IsRenamed && namespace.GetDataID(shown.Version.Replaced) == deleted.DataId
+	if isStillDeleted && !t.volume.IsUndoPending(shown.Version) {
+		t.ReportSinceVersion4(&record.Report{
+			Id: shown.Version.SaveId, Kind: record.Report_KIND_POSSIBLY_INTERRUPTED_SAVE, User: deleted.User, DirectoryId: key.DirectoryID, Name: deleted.Name,
+			Detail: cause + " just after this file was deleted; if a program was saving it, `sitefs restore` brings it back",
 		})
 	}
 	return err

@@ -65,6 +65,8 @@ type node struct {
 	streamSavers []*directoryHandle
 	// pendingDeleteID is that of the file's record in pendingDeleteTable, or 0. Guarded by operationLock.
 	pendingDeleteID uint64
+	// hasRefusedRecreate is set if the client of that delete has failed to create the file again.
+	hasRefusedRecreate atomic.Bool
 	// pendingRemovalIDs has those of a directory under "", and of named streams under their folded names. Guarded by
 	// operationLock.
 	pendingRemovalIDs map[string]uint64

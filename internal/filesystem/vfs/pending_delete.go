@@ -30,6 +30,7 @@ func (h *fileHandle) SetPendingDelete(ctx context.Context, isStream bool, delete
 			return h.volume.recordPendingRemoval(ctx, h.node, h.stream, deleter, h.describeRemoval)
 		}
 		h.node.deleter = deleter
+		h.node.hasRefusedRecreate.Store(false)
 		return h.recordPendingDelete(ctx)
 	})
 }

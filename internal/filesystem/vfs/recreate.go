@@ -23,12 +23,15 @@ type deletedFile struct {
 	key     namespace.Key
 	client  Client
 	version *record.Version
+	// isRecreateRefused means that the client could not create the file again while the delete was pending.
+	isRecreateRefused bool
 }
 
 type deletedFileTable struct {
-	expiries *timerQueue[*deletedFile]
-	mu       sync.Mutex
-	byKey    map[namespace.Key]*deletedFile
+	expiries     *timerQueue[*deletedFile]
+	mu           sync.Mutex
+	byKey        map[namespace.Key]*deletedFile
+	lastByClient map[Client]lastDelete
 }
 
 // isRestorable excludes the files whose mere existence means something, so that their return would do harm.
@@ -42,25 +45,29 @@ func isTransactionLog(key namespace.Key) bool {
 }
 
 // rememberDelete runs as an effect of the transaction that deletes version.
-func (v *Volume) rememberDelete(client Client, key namespace.Key, version *record.Version) {
+func (v *Volume) rememberDelete(client Client, key namespace.Key, version *record.Version, isRecreateRefused bool) {
 	if !isRestorable(key, namespace.DataSize(version)) {
 		return
 	}
 	v.config.Cache.Retain(version.Content)
-	deleted, table := &deletedFile{key, client, version}, &v.deletedFiles
+	deleted, table := &deletedFile{key, client, version, isRecreateRefused}, &v.deletedFiles
 	table.mu.Lock()
 	table.byKey[key] = deleted
 	table.mu.Unlock()
 	table.expiries.add(deleted)
 }
 
-func (v *Volume) expireDelete(_ context.Context, deleted *deletedFile) (isDone bool) {
+func (v *Volume) expireDelete(ctx context.Context, deleted *deletedFile) (isDone bool) {
 	table := &v.deletedFiles
 	table.mu.Lock()
-	if table.byKey[deleted.key] == deleted {
+	isUntaken := table.byKey[deleted.key] == deleted
+	if isUntaken {
 		delete(table.byKey, deleted.key)
 	}
 	table.mu.Unlock()
+	if isUntaken && deleted.isRecreateRefused {
+		v.undoRefusedSave(ctx, deleted)
+	}
 	v.config.Cache.Release(deleted.version.Content)
 	v.forgetRecentDelete(deleted.key, deleted.version)
 	return true
@@ -75,12 +82,17 @@ func (v *Volume) takeDelete(client Client, key namespace.Key) *record.Draft {
 	if delete(table.byKey, key); deleted == nil || deleted.client != client {
 		return nil
 	}
+	return v.planUndo(deleted)
+}
+
+// planUndo returns the save that undoes deleted, with retained content.
+func (v *Volume) planUndo(deleted *deletedFile) *record.Draft {
 	v.config.Cache.Retain(deleted.version.Content)
 	version := namespace.CopyVersion(deleted.version)
 	version.Author = namespace.GetAuthor(deleted.version)
 	version.DataId = namespace.GetDataID(deleted.version)
 	version.SaveId, version.SaveTime = platform.NewID(v.config.Runtime), v.now().UnixNano()
-	return &record.Draft{Id: version.SaveId, DirectoryId: key.DirectoryID, Version: version, Base: deleted.version}
+	return &record.Draft{Id: version.SaveId, DirectoryId: deleted.key.DirectoryID, Version: version, Base: deleted.version}
 }
 
 // beginRecreate makes the new file b the replacement of deleted, which may be nil.

@@ -4,17 +4,19 @@ import (
 	"context"
 
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
 
 // RefusedRecreateReporter is implemented by the handles of live files.
 type RefusedRecreateReporter interface {
 	// ReportRefusedRecreate durably reports that the handle's client has deleted the file, and could not create it again
-	// because other handles keep that delete pending.
+	// because other handles keep that delete pending. Unless it then creates the file in time, the delete is undone.
 	ReportRefusedRecreate(ctx context.Context) error
 }
 
 func (h *fileHandle) ReportRefusedRecreate(ctx context.Context) error {
+	h.node.hasRefusedRecreate.Store(true)
 	err := h.volume.updateNode(h.node, func(t *transaction) error {
 		key := h.node.getKey(t.View)
 		shown, err := h.node.lookup(t.View)
@@ -22,7 +24,7 @@ func (h *fileHandle) ReportRefusedRecreate(ctx context.Context) error {
 			t.AllowOverflow()
 			t.ReportSinceVersion4(&record.Report{
 				Id: version.SaveId, Kind: record.Report_KIND_POSSIBLY_INTERRUPTED_SAVE, User: h.client.User, DirectoryId: key.DirectoryID, Name: version.Name,
-				Detail: "a program deleted this file and could not create it again, because the file was still open; `sitefs restore` brings it back",
+				Detail: "a program deleted this file and could not create it again, because the file was still open; if it is missing, `sitefs restore` brings it back",
 			})
 		}
 		return err
@@ -31,4 +33,20 @@ func (h *fileHandle) ReportRefusedRecreate(ctx context.Context) error {
 		return err
 	}
 	return h.volume.sync(ctx)
+}
+
+// undoRefusedSave brings deleted back, unless its name is in use or its directory has been removed.
+func (v *Volume) undoRefusedSave(ctx context.Context, deleted *deletedFile) {
+	isNameFree := false
+	err := v.read(func(view *replica.View) error {
+		directory, err := view.GetDirectory(view.ResolveDirectoryID(deleted.key.DirectoryID))
+		isNameFree = directory != nil && v.findFile(deleted.key) == nil
+		return err
+	})
+	if isNameFree {
+		err = v.restoreDurably(ctx, v.planUndo(deleted))
+	}
+	if err != nil && ctx.Err() == nil {
+		v.config.Logger.Warn("cannot undo the delete of a refused save", "name", deleted.version.Name, "error", err)
+	}
 }

@@ -320,7 +320,8 @@ func (t *transaction) removeFile(h *fileHandle) (needsSync bool, err error) {
 		if err := t.recordRecentDelete(h.client, key, shown.Version); err != nil {
 			return false, err
 		}
-		t.onCommit(func() { t.volume.rememberDelete(h.client, key, shown.Version) })
+		isRecreateRefused := file.hasRefusedRecreate.Load()
+		t.onCommit(func() { t.volume.rememberDelete(h.client, key, shown.Version, isRecreateRefused) })
 	}
 	t.emitLocal(h, &h.client, Event{Kind: EventRemoved, Path: h.getPath(t.View)})
 	if needsSync, err = t.detachNode(h.client, file, shown.Version); err != nil {

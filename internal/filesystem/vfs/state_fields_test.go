@@ -16,8 +16,9 @@ var stateFields = map[string]statefields.Fields{
 		Derived: "id isReopened referenceCount operationLock directoryID mu closingHandles record unconfirmed",
 		// Only a directory has these, and the handles of its streams get no record.
 		Refusing: "streamCopies streamSavers",
-		// lastVersion serves an open in progress. The others choose a spelling, or make a partial read count as a load.
-		Reset: "lastVersion writerSpelling partialReaders",
+		// lastVersion serves an open in progress. The others choose a spelling, make a partial read count as a load, or undo a
+		// delete that has been reported.
+		Reset: "lastVersion writerSpelling partialReaders hasRefusedRecreate",
 	},
 	"vfs.movedAsideState": {Recorded: "client directoryID name unchanged"},
 	"vfs.overwriteStart":  {Recorded: "handle isRepeated isFlushSkipped", Derived: "deleted deadline ended"},

@@ -255,6 +255,7 @@ func (h *fileHandle) overwriteStream(ctx context.Context) error {
 		s.state.ForgetRefusals() // They belong to the previous save.
 		s.removedStreams, s.evidence.wasTruncated = h.branch.getCommitted().Streams, true
 		h.node.overwriteStart = &overwriteStart{handle: h}
+		h.continueEmptying()
 		return h.resizeStream(0)
 	})
 }

@@ -266,7 +266,8 @@ func (s *Server) restoreOpen(recovered vfs.RecoveredHandle, memory *quota.Pool) 
 	n.unnamed.restoreDelete(record.FileDeleter)
 	o.stream.restoreDelete(record.StreamDeleter)
 	// The file system has the unsaved writes that the write table has counted as lost.
-	if o.writeRecord = s.unflushedWrites.reinstate(o.id.Persistent); o.writeRecord != nil {
+	if o.writeRecord = s.unflushedWrites.reinstate(o.id.Persistent, writesDiscarded); o.writeRecord != nil {
+		o.machineRecord = s.unflushedWrites.reinstate(o.getMachineRecordID(), writesSuperseded)
 		o.isModified, o.hasWritten, o.mustSendClose, o.lastWriteSequence = true, true, true, n.writeSequence.Add(1)
 		o.hasUnreportedWrite.Store(true)
 		o.stream.modifiedCount++

@@ -26,7 +26,19 @@ func (s *Server) suspectEmptySource(o *open, writer writerKey) {
 
 // addSuspected durably records that writer may have lost writes. It names no handle, so a reconnect still adds its own record.
 func (t *writeTable) addSuspected(writer writerKey) {
-	if t.addLost(&writeRecord{openID: t.runtime.Uint64(), writer: writer}); t.file != nil {
+	t.addLost(&writeRecord{openID: t.runtime.Uint64(), writer: writer})
+	t.syncRecords()
+}
+
+// needsDurableRecord reports whether the next write through o continues a flushed save that Linux may rename, and has
+// neither a handle record nor an empty file to show its loss. The caller holds node.mu.
+func (o *open) needsDurableRecord() bool {
+	return o.isLinux && o.hasFlushedBytes.Load() && o.writeRecord == nil && (o.wasCreated || o.wasOverwritten) && !o.isDurable()
+}
+
+// syncRecords makes the records durable without waiting for syncDelay.
+func (t *writeTable) syncRecords() {
+	if t.file != nil {
 		t.logError(t.file.Sync())
 	}
 }

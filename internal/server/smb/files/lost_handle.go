@@ -78,6 +78,7 @@ func (s *Server) recordRewrite(o *open) {
 	defer o.node.mu.Unlock()
 	if o.writeRecord != nil { // A concurrent FLUSH may have saved the change.
 		s.unflushedWrites.markRewrite(o.writeRecord)
+		s.addMachineRecord(o)
 	}
 }
 
@@ -86,7 +87,23 @@ func (s *Server) addWriteRecord(o *open, isRewrite bool) {
 		openID: o.id.Persistent, cacheKey: o.getCacheKey(), writer: computeWriterKey(o.client, o.getClientPath()), isUncached: o.lease == nil && !o.leaseKey.isSet,
 		file: computeHandleFileKey(o.client, o.id), isRewrite: isRewrite, dataDigest: getDataDigest(o.id),
 	}
-	s.unflushedWrites.add(o.writeRecord)
+	if s.unflushedWrites.add(o.writeRecord); isRewrite {
+		s.addMachineRecord(o)
+	}
+}
+
+// getMachineRecordID returns the openID of the machineRecord of o.
+func (o *open) getMachineRecordID() uint64 { return ^o.id.Persistent }
+
+// addMachineRecord records the rewrite of o for a later client at its address, unless it has done so. The caller holds node.mu.
+func (s *Server) addMachineRecord(o *open) {
+	if o.machineRecord == nil {
+		o.machineRecord = &writeRecord{
+			openID: o.getMachineRecordID(), writer: computeMachineKey(o.client, o.getClientPath()), isRewrite: true, dataDigest: getDataDigest(o.id),
+			state: writesSuperseded, discardedAt: s.runtime.Now().Unix(),
+		}
+		s.unflushedWrites.add(o.machineRecord)
+	}
 }
 
 // getClientPath returns the name by which the client would reopen o. The caller holds node.mu.
@@ -124,14 +141,12 @@ func (s *Server) clearFlushedWrites(o *open, flushedSequence uint64) {
 
 // releaseWriteRecord removes the record of o, or keeps it in the table if isLost. The caller holds node.mu.
 func (s *Server) releaseWriteRecord(o *open, isLost bool) {
-	isLostRewrite := isLost && o.writeRecord != nil && o.writeRecord.isRewrite
-	if s.unflushedWrites.release(o.writeRecord, isLost); isLostRewrite {
-		s.unflushedWrites.addLost(&writeRecord{
-			openID: s.lastOpenID.Add(1), writer: computeMachineKey(o.client, o.getClientPath()), isRewrite: true, dataDigest: getDataDigest(o.id),
-			state: writesSuperseded, discardedAt: s.runtime.Now().Unix(),
-		})
+	if isLost && o.machineRecord != nil {
+		o.machineRecord.discardedAt = s.runtime.Now().Unix()
 	}
-	o.writeRecord = nil
+	s.unflushedWrites.release(o.writeRecord, isLost)
+	s.unflushedWrites.release(o.machineRecord, isLost)
+	o.writeRecord, o.machineRecord = nil, nil
 }
 
 // getFailedReconnectStatus answers a reconnect to the lost handle id. Linux opens the file by name after

@@ -104,6 +104,10 @@ type open struct {
 	mustSendClose bool
 	// mayFlushLostWrites is set from a Linux overwrite of a file that has a lost or open writer in its cache, until the first FLUSH or truncation.
 	mayFlushLostWrites bool
+	// hasFlushedBytes is set by a flush after a read or write.
+	hasFlushedBytes atomic.Bool
+	// machineRecord is set while writeRecord is that of a rewrite. It has the key of the client's user and address.
+	machineRecord *writeRecord
 	// writeRecord is set while the open has unflushed writes, the last of which has lastWriteSequence.
 	writeRecord       *writeRecord
 	lastWriteSequence uint64

@@ -217,6 +217,12 @@ func (o *open) setArchiveAttribute(ctx context.Context) error {
 // recordModification breaks the caches of other clients after o has changed the content.
 func (s *Server) recordModification(o *open, isWrite bool) {
 	o.tree.session.markWriter()
+	needsSync := false
+	defer func() {
+		if needsSync {
+			s.unflushedWrites.syncRecords()
+		}
+	}()
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
 	if !o.isModified {
@@ -231,7 +237,7 @@ func (s *Server) recordModification(o *open, isWrite bool) {
 		}
 	}
 	if isWrite {
-		o.hasWritten = true
+		needsSync, o.hasWritten = o.needsDurableRecord(), true
 		s.recordUnflushedWrite(o)
 	}
 	s.breakReadCaching(o)
@@ -275,6 +281,7 @@ func (s *Server) flushData(ctx context.Context, o *open) wire.Status {
 	if err := o.handle.Flush(ctx); err != nil {
 		return s.convertError(err)
 	}
+	o.hasFlushedBytes.Store(o.position.Load() > 0)
 	s.clearFlushedWrites(o, flushedSequence)
 	s.reportWrite(o, o.handle.Path())
 	return wire.StatusSuccess

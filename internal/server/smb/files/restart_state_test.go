@@ -19,10 +19,10 @@ func TestEveryFieldOfOpenHasRecoveryRule(t *testing.T) {
 		Recorded: "id handle share client token access shareAccess leaseKey hasBackupIntent isLinux mayOverwrite openedAt mode hasEmptied " +
 			"keepsChangeTime requestedPath lockSequences deleteOnClose wasCreated wasOverwritten mustSendClose lease durable stream resumeKey",
 		Derived: "node isDirectory isNamedStream memory requestCount idle hasUnreportedWrite mayHaveUnsentPages tree state index isPinned " +
-			"isSuperseded isModified hasWritten writeRecord lastWriteSequence openedSequence recordMu hasRecord cursorMu",
+			"isSuperseded isModified hasWritten writeRecord machineRecord lastWriteSequence openedSequence recordMu hasRecord cursorMu",
 		Refusing: "isHistory guard",
 		// A client repeats these after any reconnect, or they only spare work or an error, or keep a cache for longer.
-		Reset: "unleased lateCloseDeadline position isArchiveChecked hasRead readByteCount isRetired watcher hasLeftCache precedesSave " +
+		Reset: "unleased lateCloseDeadline position hasFlushedBytes isArchiveChecked hasRead readByteCount isRetired watcher hasLeftCache precedesSave " +
 			"recentAppends mayFlushLostWrites search extendedAttributeIndex",
 	}}, nil, reflect.TypeFor[open]())
 }

@@ -33,6 +33,8 @@ type Session struct {
 	isEnded bool
 	// createCount is the number of CREATE requests in progress. They count against the limit on opens.
 	createCount int
+	// lastCreateTime is when the last one began.
+	lastCreateTime time.Time
 }
 
 // Tree is a session's connection to a share.
@@ -97,6 +99,7 @@ func (s *Session) End(reason EndReason) {
 		s.ResendBreaks()
 	}
 	s.mu.Lock()
+	wasInterrupted, lastCreateTime := reason == EndConnectionLost && len(s.trees) > 0, s.lastCreateTime
 	s.isEnded = true
 	clear(s.trees)
 	s.cancelWaits(nil)
@@ -106,6 +109,9 @@ func (s *Session) End(reason EndReason) {
 	opens = slices.DeleteFunc(opens, s.server.disconnectOpen)
 	for _, o := range opens {
 		s.server.closeOpen(o, true)
+	}
+	if recorder, isRecorder := s.server.fileSystem.(vfs.ConnectionLossRecorder); isRecorder && wasInterrupted && s.server.findLastLogon(s.identity.Client).IsZero() {
+		recorder.RecordConnectionLoss(s.identity.Client, lastCreateTime)
 	}
 	if marker := s.marker.Swap(nil); marker != nil {
 		s.server.unflushedWrites.removeMarker(marker)
@@ -211,7 +217,7 @@ func (s *Session) beginCreate() bool {
 	if len(s.opens)+s.createCount >= s.server.maxOpensPerSession {
 		return false
 	}
-	s.createCount++
+	s.createCount, s.lastCreateTime = s.createCount+1, s.server.runtime.Now()
 	return true
 }
 

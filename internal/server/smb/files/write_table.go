@@ -359,16 +359,19 @@ func (t *writeTable) scheduleSync() {
 	}
 }
 
-// reinstate returns the record of a restored open, whose unflushed writes are not lost after all, or nil if it had none.
-func (t *writeTable) reinstate(openID uint64) *writeRecord {
+// reinstate returns the record of a restored open, whose unflushed writes are not lost after all, or nil if it had none
+// in loadedState.
+func (t *writeTable) reinstate(openID uint64, loadedState byte) *writeRecord {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	record := t.byOpenID[openID]
-	if record == nil || record.state != writesDiscarded {
+	if record == nil || record.state != loadedState {
 		return nil
 	}
-	record.discardedAt = 0
-	t.setState(record, writesUnflushed)
+	if loadedState == writesDiscarded {
+		record.discardedAt = 0
+		t.setState(record, writesUnflushed)
+	}
 	t.unindex(record)
 	t.discarded = slices.DeleteFunc(t.discarded, func(other *writeRecord) bool { return other == record })
 	return record
