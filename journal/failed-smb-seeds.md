@@ -45,7 +45,7 @@ A further case is a save that has written something when a colleague builds on i
 ## The rename after a power loss
 
 Failing every rename of a client that has just returned would cover all cases, but fail a whole `mv *`, and the first step of saves that rename the document aside. That was not built.
-One case remains: a mount without leases flushes part of a temporary file, and loses the rest and the power within 50 ms.
+The flushed part of a temporary file on a mount without leases is [journal-17](bugs/journal-17.md).
 
 ## Sweeps
 

@@ -4,3 +4,6 @@
 - **Fix:** A delete by a device that has used the file is recorded for 5 s. A start reports those whose names are still unused.
 - **Test:** `test/regression/run.py K44`, and `unproven_saves.txt`.
 - **Cost:** Deliberate deletes in those 5 s are reported too. A crash of the client is not.
+- **Second fix:** A client's last such delete is reported if its connection is lost within 5 minutes, it has opened nothing later than 5 s after the delete, and the name is still unused 5 s after the loss.
+  So a deliberate delete just before a computer sleeps gets a needless report. A program that crashes while its computer stays connected gets none.
+  `open_files/client_crash_after_delete_is_not_reported.py` and `TestDeleteIsReportedOnlyIfConnectionIsLostDirectlyAfterIt` failed before.

@@ -5,3 +5,5 @@
 - **Cause:** those kernels flush, truncate and close an earlier handle with a deferred CLOSE, before the overwriting CREATE. `truncate -s 0` sends the same requests.
 - **Considered, not built:** no handle caching for a write-only open loses the first parallel appends to a log. Withdrawing the empty save undoes an acknowledged close.
 - **Test:** `linux_client/linux_truncation_through_cached_handle_publishes_empty_file.py`, an expected failure. It sends those requests, because the guest's 6.1 kernel does not.
+- **Partial fix:** that close makes a durable draft, which the overwrite replaces before any other office sees it. If the overwrite is cut off, the file is still empty, but its last content is reported.
+  A deliberate emptying from Linux reaches other offices 1 to 2 s later. `TestEmptyingBeforeOverwriteIsNotPublished` failed before. No such kernel was run.

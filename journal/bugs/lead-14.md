@@ -6,3 +6,5 @@
 - **Fix:** the first such refusal for the deleting client is reported as a possibly interrupted save. The delete stands, as on Windows: a program that repeats its create until the name is free sends the same requests.
 - **Cost:** that program gets a needless report.
 - **Test:** `open_files/refused_create_leaves_document_deleted.py`.
+- **Second fix:** such a delete is undone 5 s after it takes effect, unless the name is used again, as after any other refused save. A deliberate delete returns if another program of that computer tried to create the file meanwhile.
+  A restart before that leaves only the report. The script now demands the file, and `TestDeleteIsUndoneOnlyIfItsCreateWasRefused` failed before.

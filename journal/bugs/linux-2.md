@@ -6,3 +6,5 @@
 - **Fix:** a second record is keyed by the user and the address. It is missing if the address changes, or if the gateway lost the handle in a restart.
 - **Cost:** a reboot no longer ends the errors of resume-1.
 - **Test:** `linux_client/linux_resumed_copy_after_client_reboot_mixes_versions.py`.
+- **Second fix:** that record is written when the rewrite begins, so it outlasts the gateway. It costs two more writes of 64 bytes for each overwrite. `TestRebootedClientCannotResumeRewriteThatKillHasLost` failed before.
+- **Not built:** a key without the address. One cut-off overwrite would then fail the appends of every computer that shares an account.

@@ -249,7 +249,9 @@ func (b *branch) waitForOverwrite(ctx context.Context) {
 	isUndecided := func() bool {
 		b.node.mu.Lock()
 		defer b.node.mu.Unlock()
-		if b.flushedOverwriter == nil || b.volume.now().Sub(b.firstFlushTime).Abs() >= openfile.IdleInterval {
+		now := b.volume.now()
+		isHidden := b.node.overwriteStart.getRemainingTime(now) > 0 || slices.ContainsFunc(b.node.exclusions, func(e *exclusion) bool { return e.isFlushed && e.hides(b) })
+		if b.flushedOverwriter == nil || isHidden || now.Sub(b.firstFlushTime).Abs() >= openfile.IdleInterval {
 			return false
 		}
 		s := b.findDeviceSession("", *b.flushedOverwriter)
