@@ -158,6 +158,8 @@ func (s *Store) Release(id uint64) {
 // Backlog describes the flushed data that is not a version yet.
 type Backlog struct {
 	DraftCount int64
+	// ReleasedCount is the number of obsolete drafts that the bucket may still have, and that a retirement would report as lost.
+	ReleasedCount int64
 	// UnstoredBytes is the size of the drafts whose last flush is only on this gateway's disk, and
 	// OldestUnstoredAge the age of the oldest such flush.
 	UnstoredBytes     int64
@@ -174,6 +176,9 @@ func (s *Store) GetBacklog() (backlog Backlog) {
 	for _, d := range s.tracked {
 		if !d.overdueSince.IsZero() && storedThroughID < *cmp.Or(d.lastChangeID, &lastChangeID) {
 			backlog.OldestUnstoredAge = max(backlog.OldestUnstoredAge, now.Sub(d.overdueSince))
+		}
+		if d.current == nil && d.mayExist {
+			backlog.ReleasedCount++
 		}
 		if d.current == nil || d.onStored != nil && d.unstoredSince.IsZero() {
 			continue

@@ -166,7 +166,7 @@ func (s *Service) describeCopy(key namespace.Key) (item conflict, err error) {
 			ID: api.FormatID(hashName(key, namespace.GetDataID(version))), Kind: api.KindConflictCopy,
 			Path: view.GetChildPath(name.DirectoryId, name.Name), CopyPath: view.GetChildPath(key.DirectoryID, version.Name),
 			Time: time.Unix(0, namespace.GetAcceptTime(version)), User: author.User, Site: author.Site, Size: namespace.DataSize(version),
-			Original: api.NewVersion(original.Version), IsPathReused: original.isNameReused,
+			Original: api.NewVersion(original.Version), IsPathReused: original.isNameReused, CopyVersionID: api.FormatID(version.SaveId),
 		}}
 		return err
 	})

@@ -180,6 +180,9 @@ func (s *Service) GetTransfers(ctx context.Context, _ api.Empty) (api.Transfers,
 		}
 		return nil
 	})
+	if transfers.PendingCount == 0 {
+		transfers.PendingCount = flushed.ReleasedCount
+	}
 	if isRepublishing || s.site.IsInheritanceUnrecorded() { // Changes from before a new index or a takeover are the oldest, and have no ID.
 		transfers.PendingCount, transfers.OldestChangeID, transfers.NewestChangeID = transfers.PendingCount+1, 0, 0
 	}

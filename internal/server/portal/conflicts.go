@@ -44,7 +44,7 @@ type conflictRow struct {
 
 // conflictSide is one content of a conflict.
 type conflictSide struct {
-	// Keep is the api.ResolveRequest.Keep that selects it. VersionID is empty for the copy.
+	// Keep is the api.ResolveRequest.Keep that selects it.
 	Keep, Path, VersionID, User, Site string
 	Time                              time.Time
 	Size                              int64
@@ -113,7 +113,7 @@ func (r *userRequest) newConflictRow(item api.Conflict) conflictRow {
 	if version := item.Original; version != nil {
 		original.VersionID, original.User, original.Site, original.Time, original.Size = version.ID, version.Author, version.AuthorSite, version.Time, version.Size
 	}
-	copied := conflictSide{Keep: api.KeepCopy, Path: item.CopyPath, User: item.User, Site: item.Site, Time: item.Time, Size: item.Size}
+	copied := conflictSide{Keep: api.KeepCopy, Path: item.CopyPath, VersionID: item.CopyVersionID, User: item.User, Site: item.Site, Time: item.Time, Size: item.Size}
 	original.IsOwn, copied.IsOwn = r.isUser(original.User), r.isUser(copied.User)
 	// Either choice removes the copy, and saves the file that it keeps.
 	if r.hasRights(item.CopyPath, security.Delete) && !item.IsPathReused {

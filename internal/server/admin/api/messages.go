@@ -286,6 +286,8 @@ type Conflict struct {
 	// CopyPath and Original, the current version at Path, are set for a conflict copy. Path follows the original's renames.
 	CopyPath string   `json:"copy_path,omitempty"`
 	Original *Version `json:"original,omitempty"`
+	// CopyVersionID is the ID of the version at CopyPath that the other fields describe.
+	CopyVersionID string `json:"-"`
 	// IsPathReused means that the original is gone and Path holds another file. Original is then unset.
 	IsPathReused bool   `json:"is_path_reused,omitempty"`
 	Detail       string `json:"detail,omitempty"`

@@ -4,18 +4,22 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"mime"
 	"mime/quotedprintable"
 	"net"
 	"net/mail"
 	"net/smtp"
+	"slices"
 	"strings"
 	"time"
 )
 
 // implicitTLSPort is the port on which TLS precedes SMTP (RFC 8314).
 const implicitTLSPort = "465"
+
+var errUnconfirmed = errors.New("the message was sent, but not confirmed in time")
 
 // EmailConfig has the fields of config.Email.
 type EmailConfig struct {
@@ -86,7 +90,9 @@ func (e EmailConfig) sendMessage(ctx context.Context, message Message) error {
 	body, err := client.Data()
 	if err == nil {
 		_, _ = body.Write(formatMessage(from, message)) // Close returns the error.
-		err = body.Close()
+		if err = body.Close(); err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			err = errUnconfirmed
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("mail server %s: %w", e.Server, err)
@@ -106,7 +112,29 @@ func (e EmailConfig) startSession(connection net.Conn) (*smtp.Client, error) {
 		err = client.StartTLS(tlsConfig)
 	}
 	if err == nil && e.User != "" {
-		err = client.Auth(smtp.PlainAuth("", e.User, e.Password, host))
+		authentication := smtp.PlainAuth("", e.User, e.Password, host)
+		if _, mechanisms := client.Extension("AUTH"); !slices.Contains(strings.Fields(strings.ToUpper(mechanisms)), "PLAIN") {
+			authentication = &loginAuth{responses: []string{e.User, e.Password}}
+		}
+		err = client.Auth(authentication)
 	}
 	return client, err
+}
+
+// loginAuth is the mechanism LOGIN, which Exchange offers instead of PLAIN. It answers the server's prompts in order.
+type loginAuth struct{ responses []string }
+
+func (*loginAuth) Start(*smtp.ServerInfo) (mechanism string, initialResponse []byte, _ error) {
+	return "LOGIN", nil, nil
+}
+
+func (a *loginAuth) Next(prompt []byte, isResponseExpected bool) ([]byte, error) {
+	if !isResponseExpected {
+		return nil, nil
+	} else if len(a.responses) == 0 {
+		return nil, fmt.Errorf("AUTH LOGIN sent the prompt %q, expected none after the password", prompt)
+	}
+	response := a.responses[0]
+	a.responses = a.responses[1:]
+	return []byte(response), nil
 }

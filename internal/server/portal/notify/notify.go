@@ -5,6 +5,7 @@ package notify
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -35,9 +36,13 @@ const (
 	fallbackDelay = 2 * maxBurstDuration
 	// maxConflictAge is below the 30 days after which a collector deletes a claim.
 	maxConflictAge = 25 * 24 * time.Hour
-	// sendTimeout bounds each of the three steps of a message. They and maxRetryDelay stay below the timeout of a claim.
-	sendTimeout   = 20 * time.Second
-	maxRetryDelay = 45 * time.Second
+	// claimStepTimeout bounds the steps before and after a message is sent. Both, sendTimeout and maxRetryDelay stay below
+	// the timeout of a claim.
+	claimStepTimeout = 20 * time.Second
+	sendTimeout      = 50 * time.Second
+	maxRetryDelay    = 25 * time.Second
+	// maxUnconfirmedCount bounds the repeats of a message that its server may have accepted each time.
+	maxUnconfirmedCount = 3
 	// maxMessageConflictCount bounds the claims of one message.
 	maxMessageConflictCount = 1000
 	claimWorkerCount        = 64
@@ -102,8 +107,9 @@ type collision struct {
 
 // alert is one collision or reportedFile for one of its authors.
 type alert struct {
-	user     string
-	conflict Conflict
+	unconfirmedCount int
+	user             string
+	conflict         Conflict
 	// notice is nil for a collision.
 	notice *Notice
 	// claims are those that do not say yet that the user has been told, one for each copy or report. The first chooses the
@@ -247,7 +253,10 @@ func (c *channel) deliverAlerts(ctx context.Context, alerts []*alert) {
 			c.Logger.Warn("the message about a conflict will be retried", "channel", c.name, "user", alerts[0].user, "error", err)
 		}
 		for _, item := range claimed {
-			item.isSent = err == nil
+			if errors.Is(err, errUnconfirmed) {
+				item.unconfirmedCount++
+			}
+			item.isSent = err == nil || item.unconfirmedCount >= maxUnconfirmedCount
 		}
 	}
 	selectInParallel(ctx, alerts, func(ctx context.Context, item *alert) bool {
@@ -256,9 +265,9 @@ func (c *channel) deliverAlerts(ctx context.Context, alerts []*alert) {
 	})
 }
 
-// selectInParallel returns the alerts that isSelected accepts within sendTimeout.
+// selectInParallel returns the alerts that isSelected accepts within claimStepTimeout.
 func selectInParallel(ctx context.Context, alerts []*alert, isSelected func(context.Context, *alert) bool) []*alert {
-	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+	ctx, cancel := context.WithTimeout(ctx, claimStepTimeout)
 	defer cancel()
 	selected := make([]*alert, len(alerts))
 	var workers errgroup.Group
