@@ -45,13 +45,13 @@ func TestContestedFilesOfABusyDirectoryStayFresh(t *testing.T) {
 	}
 }
 
-// The control case keeps the sidecars.
-func TestBatchWithDeletedSidecarsAppearsWithin30Seconds(t *testing.T) {
-	steps := "write y$i.part v2; write y$i.meta v2; rename y$i.part y$i"
-	if !selectOpenBugCase(t) {
-		steps += "; delete y$i.meta"
+// The control case keeps no backup.
+func TestSavesWithBackupsStayFreshOnASlowStore(t *testing.T) {
+	if selectOpenBugCase(t) {
+		checkSlowStoreFreshness(t, "delete first")
+	} else {
+		checkSlowStoreFreshness(t, "backup", "replaced backup", "dated backup", "deleted backup")
 	}
-	checkBatchFreshness(t, steps)
 }
 
 func TestStalePatchOfAReadPageMakesOneCopy(t *testing.T) { runOpenScenarios(t, "page_read") }

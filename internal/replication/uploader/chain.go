@@ -115,7 +115,7 @@ func (u *upload) selectChaining(r *replica.Reconciliation, changes []*record.Cha
 	switch {
 	case embedsPuts:
 		return chainingNone
-	case !u.task.isRecent && u.config.Feed.ShouldChain() && hasSerialSuccessor(r, changes):
+	case u.config.Feed.ShouldChain() && (!u.task.isRecent && hasSerialSuccessor(r, changes) || passesFileOn(r, changes)):
 		return chainingCarried
 	}
 	return chainingResent

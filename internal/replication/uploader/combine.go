@@ -131,6 +131,16 @@ func (u *upload) copyOrphanedStreams(r *replica.Reconciliation, localChange *rec
 // findStreamTarget returns the file or the conflict copy that written has become, now that winner has its name.
 // isUndecided means that a race may still change the result.
 func (u *upload) findStreamTarget(r *replica.Reconciliation, written, winner *record.Version, seenSequence uint64) (key namespace.Key, target replica.Node, isUndecided bool, err error) {
+	// If the other site has renamed the file too, its name has the streams already, but can be undone in favour of this site's.
+	for _, change := range r.GetQueue(u.task.key) {
+		removal := getVersion(change)
+		if written.Site == u.config.Replica.Site() || removal.MovedTo == nil || !merge.IsSameDocument(removal.Replaced.GetMetadata(), written.Metadata) {
+			continue
+		}
+		if key, target, err = r.FindRenamedFile(removal.Replaced.Metadata, removal.MovedTo); err != nil || target.IsLive() && key != u.task.key {
+			return key, target, false, err
+		}
+	}
 	isReplaced := namespace.GetLastLive(winner) != nil && !merge.IsSameDocument(namespace.GetLastLive(winner).Metadata, written.Metadata)
 	if winner.MovedTo != nil || isReplaced {
 		if key, target, isUndecided, err = u.findRenameTarget(r, written, winner); err != nil || isUndecided || target.IsLive() {

@@ -3,6 +3,7 @@ package uploader
 import (
 	"slices"
 
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
@@ -27,7 +28,9 @@ func (u *upload) extendGroup(r *replica.Reconciliation, members []*groupMember) 
 		member := members[index]
 		queue := r.GetQueue(member.key)
 		saves := slices.DeleteFunc(slices.Clone(queue[len(member.changes):member.maxChangeCount]), func(change *record.Change) bool {
-			return !isSave(change) || isTransient(getVersion(change).Name)
+			// The delete of a file that is not stored yet would need a put of its own, although no site has to see that file.
+			removesNewFile := isTombstone(change) && !namespace.IsLive(member.entry.GetVersion()) && nameSet(nil).isBulk(r, change)
+			return !isSave(change) && !removesNewFile || isTransient(getVersion(change).Name)
 		})
 		for _, count := range listPrefixLengths(0, len(saves)) {
 			extended, err := u.collectGroup(r, members, saves[count-1])

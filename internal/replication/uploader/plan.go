@@ -103,7 +103,7 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 		return nil, nil
 	}
 	if count := countRenamedNewFile(r, queue, entry); count > 0 {
-		r.RetirePrefix(queue, count)
+		retireRenamedNewFile(r, queue, count)
 		return replan, nil
 	}
 	if isPresent, err := u.awaitDirectory(r, u.task.key.DirectoryID); !isPresent {
@@ -151,6 +151,9 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 		if r.WasReplayed(queue[0].Id) {
 			u.decidedRaces.addKey(u.task.key)
 		}
+	}
+	if precedesRenamedNewFile(r, queue, entry) { // Once the name is absent, its later uses need no puts.
+		queue, readyCount = queue[:1], min(readyCount, 1)
 	}
 	return u.planPut(r, queue, readyCount, entry)
 }
