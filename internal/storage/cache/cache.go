@@ -208,6 +208,8 @@ type Cache struct {
 	pendingPacks map[uint64]*PendingPacks
 	// pendingPins maps pin names to local content that is not promoted yet.
 	pendingPins map[string]uint64
+	// isCheckOverdue has the chunks of the checks that continue after their save. See rewrittenSet.
+	isCheckOverdue map[slab.Key]bool
 }
 
 // Open recovers the local content in config.Journal. The caller then retains what it still needs,
@@ -226,7 +228,7 @@ func Open(config Config) (*Cache, error) {
 		views:      lru.New[slab.Key, *view](maxViewCost, nil), flights: map[slab.Key]*flight{}, holds: map[holdKey]hold{},
 		largeManifestFetches: platform.NewSemaphore(config.Runtime, maxLargeManifestFetchCount),
 		accounts:             map[Writer]*account{},
-		expectedPacks:        map[string]platform.Event{}, pendingPacks: map[uint64]*PendingPacks{},
+		expectedPacks:        map[string]platform.Event{}, pendingPacks: map[uint64]*PendingPacks{}, isCheckOverdue: map[slab.Key]bool{},
 	}
 	var err error
 	if c.items, err = openItems(config); err != nil {

@@ -52,7 +52,7 @@ func (c *Cache) prepare(ctx context.Context, content, deltaBase *record.Content,
 			return nil, payload, err
 		}
 		if reusesRewritten {
-			bases.rewritten = &rewrittenSet{isUsed: map[*record.Chunk]bool{}}
+			bases.rewritten = &rewrittenSet{cache: c, isUsed: map[*record.Chunk]bool{}}
 		}
 		manifest, newPayload, err := c.prepareLocal(ctx, local, bases, payload, onSent)
 		if err != nil {
@@ -99,7 +99,7 @@ func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases bas
 			if err == nil {
 				bases.sources.startCheck(ctx, manifest)
 				if bases.rewritten != nil {
-					c.startRewrittenCheck(ctx, bases)
+					c.startRewrittenCheck(bases)
 				}
 			}
 			return packs.finish(err, func(packIDs [][]byte) {

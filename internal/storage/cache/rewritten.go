@@ -2,9 +2,12 @@ package cache
 
 import (
 	"context"
+	"maps"
+	"time"
 
 	"sitefs/internal/platform"
 	"sitefs/internal/platform/priority"
+	"sitefs/internal/storage/cache/slab"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
@@ -12,50 +15,109 @@ import (
 // A chunk is rewritten if a save has written its bytes, and a base has them in a pack. The save may name that pack only
 // if it is intact, since the journal's copy of the bytes is dropped afterwards.
 
+// maxRewrittenWait bounds how long that check delays the save, which must appear within 30 s. The check then goes on, and
+// reports damage for a repair from the cache, which has the save's bytes.
+const maxRewrittenWait = 5 * time.Second
+
 // rewrittenSet has the rewritten chunks of one attempt to prepare a local content.
 type rewrittenSet struct {
+	cache  *Cache
 	isUsed map[*record.Chunk]bool
-	// checked is nil if there is nothing to check. err is valid once it is set.
+	// checked is nil if there is nothing to check. keys are those of the chunks that are checked.
 	checked platform.Event
-	err     error
+	keys    []slab.Key
+
+	// These are guarded by cache.mu. isOverdue means that the save has stopped waiting for err.
+	hasEnded, isOverdue bool
+	err                 error
 }
 
-// startRewrittenCheck starts to check the rewritten chunks in the packs of bases.
-func (c *Cache) startRewrittenCheck(ctx context.Context, bases baseSet) {
-	var checks []func(context.Context) error
+// rewrittenCheck is the part of a rewrittenSet in one base.
+type rewrittenCheck struct {
+	stored *record.Content
+	view   *view
+	ranges []*record.ByteRange
+}
+
+// startRewrittenCheck starts to check the rewritten chunks in the packs of bases, except those that an overdue check has.
+func (c *Cache) startRewrittenCheck(bases baseSet) {
+	set := bases.rewritten
+	c.mu.Lock()
+	maps.DeleteFunc(set.isUsed, func(chunk *record.Chunk, _ bool) bool { return c.isCheckOverdue[slab.Key(chunk.Hash)] })
+	c.mu.Unlock()
+	for chunk := range set.isUsed {
+		set.keys = append(set.keys, slab.Key(chunk.Hash))
+	}
+	var checks []rewrittenCheck
 	for index, v := range bases.ordered {
-		if ranges := listUsedRanges(v, bases.rewritten.isUsed); len(ranges) > 0 {
+		if ranges := listUsedRanges(v, set.isUsed); len(ranges) > 0 {
 			for _, chunk := range v.chunks { // Several bases can have one view.
-				delete(bases.rewritten.isUsed, chunk)
+				delete(set.isUsed, chunk)
 			}
-			checks = append(checks, func(ctx context.Context) error { return c.checkPackedRanges(ctx, bases.contents[index], v, ranges) })
+			checks = append(checks, rewrittenCheck{bases.contents[index], v, ranges})
 		}
 	}
-	if len(checks) == 0 {
-		return
+	if len(checks) > 0 {
+		set.checked = c.config.Runtime.NewEvent()
+		c.startTask(func() { set.runChecks(checks) })
 	}
-	set := bases.rewritten
-	set.checked = c.config.Runtime.NewEvent()
-	c.startTask(func() {
-		defer set.checked.Set()
-		set.err = platform.ForEach(ctx, c.config.Runtime, len(checks), parallelCheckCount, func(ctx context.Context, index int) error { return checks[index](ctx) })
-	})
 }
 
-// checkPackedRanges has a relay check ranges of stored, whose view is v. Without one, it downloads them.
-func (c *Cache) checkPackedRanges(ctx context.Context, stored *record.Content, v *view, ranges []*record.ByteRange) error {
-	if c.canCheckContent() {
-		return c.checkRanges(ctx, stored, ranges, hashLayout(v.manifest))
+// runChecks has a relay check the ranges. Without one, it downloads them.
+func (s *rewrittenSet) runChecks(checks []rewrittenCheck) {
+	c, usesRelay := s.cache, s.cache.canCheckContent()
+	err := platform.ForEach(c.lifetime, c.config.Runtime, len(checks), parallelCheckCount, func(ctx context.Context, index int) error {
+		if check := checks[index]; usesRelay {
+			return c.checkRanges(ctx, check.stored, check.ranges, hashLayout(check.view.manifest))
+		}
+		return c.downloadCheckedRanges(ctx, checks[index])
+	})
+	c.mu.Lock()
+	s.hasEnded, s.err = true, err
+	isOverdue := s.isOverdue
+	c.mu.Unlock()
+	if s.checked.Set(); !isOverdue {
+		return
 	}
-	reads := planCheckReads(v.manifest, ranges)
+	// Only a download tells damage from a relay's failure, and an error has cancelled the checks of the other bases.
+	for index := 0; err != nil && (usesRelay || len(checks) > 1) && index < len(checks); index++ {
+		_ = c.downloadCheckedRanges(c.lifetime, checks[index]) // It reports damage.
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, key := range s.keys {
+		delete(c.isCheckOverdue, key)
+	}
+}
+
+func (c *Cache) downloadCheckedRanges(ctx context.Context, check rewrittenCheck) error {
+	reads := planCheckReads(check.view.manifest, check.ranges)
 	ctx = priority.AddWork(ctx, priority.BackgroundBytes)
-	return c.observeError(stored, platform.ForEach(ctx, c.config.Runtime, len(reads), parallelCheckReadCount, func(ctx context.Context, index int) error {
+	return c.observeError(check.stored, platform.ForEach(ctx, c.config.Runtime, len(reads), parallelCheckReadCount, func(ctx context.Context, index int) error {
 		key, options := locateCheckRead(reads[index])
 		return c.getObject(ctx, c.config.Store, key, options, func(object objectstore.Object) error { return verifyCheckRead(reads[index], object) })
 	}))
 }
 
-// confirm reports whether the rewritten chunks are known to be intact.
+// confirm reports whether the save may name the rewritten chunks: they are intact, or their check is overdue.
 func (s *rewrittenSet) confirm(ctx context.Context) bool {
-	return s == nil || s.checked == nil || s.checked.Wait(ctx) == nil && s.err == nil
+	if s == nil || s.checked == nil {
+		return true
+	}
+	c := s.cache
+	c.mu.Lock()
+	wasOverdue := s.isOverdue
+	c.mu.Unlock()
+	if !wasOverdue && !platform.WaitTimeout(ctx, c.config.Runtime, s.checked, maxRewrittenWait) && ctx.Err() != nil {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !s.hasEnded && !s.isOverdue {
+		s.isOverdue = true
+		for _, key := range s.keys {
+			c.isCheckOverdue[key] = true
+		}
+	}
+	return s.isOverdue || s.err == nil
 }
