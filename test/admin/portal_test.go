@@ -296,7 +296,8 @@ func TestPortalKeepsToTheShares(t *testing.T) {
 
 	browser := f.logOn(0, "alice")
 	require.Regexp(t, `Search files Issued$`, browser.Get("/files").GetText())
-	for _, target := range []string{"/files?path=", "/download?path=outside", "/download?path=archive+2/outside", "/download?path=work/../outside", "/search?path=&query=o"} {
+	for _, target := range []string{"/files?path=", "/download?path=outside", "/download?path=archive+2/outside", "/download?path=work/../outside", "/search?path=&query=o",
+		"/files?path=archive", "/download?path=work/notes", "/search?path=work&query=o"} {
 		require.Equal(t, http.StatusNotFound, browser.Get(target).Status, target)
 	}
 	require.NotContains(t, browser.Get("/search", "query", "o").GetText(), "outside")
@@ -313,9 +314,9 @@ func TestPortalKeepsToTheShares(t *testing.T) {
 		require.Equal(t, http.StatusOK, page.Status)
 		require.NotContains(t, page.Body, "archive")
 	}
-	require.Empty(t, browser.Get("/files", "path", "archive/plan").ListValues("version"))
+	require.Empty(t, browser.Get("/files", "path", "/Issued/plan").ListValues("version"))
 	versions := query[[]api.Version](f.fixture, 0, "versions", "archive/plan")
-	require.Contains(t, browser.Post("/restore", "version", versions[1].ID+":"+versions[0].ID+":archive/plan").GetText(), "You may not change this file")
+	require.Contains(t, browser.Post("/restore", "version", versions[1].ID+":"+versions[0].ID+":/Issued/plan").GetText(), "You may not change this file")
 }
 
 func TestPortalListsANoticeForBothAuthors(t *testing.T) {

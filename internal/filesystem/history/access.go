@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -40,21 +41,38 @@ func (r *Reader) ListSuccessors(ctx context.Context, version Version) ([]Success
 }
 
 // addInheritedState adds, as the oldest successor, what version inherited when it was replaced, if it stores no descriptor
-// and its directories have gained rights since.
+// and inherits another now. Unless its replacement has recorded that, it follows from the changes of its directories.
 func (s *successorSearch) addInheritedState(version Version) error {
-	if s.endTime == 0 || !namespace.IsLive(version.Version) || len(version.Metadata.GetSecurityDescriptor()) > 0 {
+	if s.replacement == nil || !namespace.IsLive(version.Version) || len(version.Metadata.GetSecurityDescriptor()) > 0 {
 		return nil
 	}
 	return s.config.Replica.Read(func(view *replica.View) error {
-		directories, err := view.ListPathDirectories(version.DirectoryID)
-		if err != nil || !slices.ContainsFunc(directories, func(directory *record.Directory) bool { return directory.Metadata.GetSecurityStamp() > s.endTime }) {
-			return err
+		descriptor, err := resolvePastDescriptor(view, version, s.replacement)
+		if descriptor != nil {
+			metadata := merge.CopyMetadata(version.Metadata)
+			metadata.SecurityDescriptor = descriptor
+			s.successors = slices.Insert(s.successors, 0, Successor{DirectoryID: version.DirectoryID, Metadata: metadata})
 		}
-		metadata := merge.CopyMetadata(version.Metadata)
-		metadata.SecurityDescriptor, err = merge.InheritPastDescriptor(directories, s.endTime)
-		s.successors = slices.Insert(s.successors, 0, Successor{DirectoryID: version.DirectoryID, Metadata: metadata})
 		return err
 	})
+}
+
+// resolvePastDescriptor returns what version inherited until replacement, or nil if it still inherits that.
+func resolvePastDescriptor(view *replica.View, version Version, replacement *record.Version) ([]byte, error) {
+	if recorded := replacement.ReplacedDescriptor; len(recorded) > 0 {
+		current, err := view.ResolveFileDescriptor(version.DirectoryID, version.Metadata)
+		if err != nil || bytes.Equal(current, recorded) {
+			return nil, err
+		}
+		return recorded, nil
+	}
+	directories, err := view.ListPathDirectories(version.DirectoryID)
+	if err != nil || !slices.ContainsFunc(directories, func(directory *record.Directory) bool {
+		return directory.Metadata.GetSecurityStamp() > replacement.SaveTime
+	}) {
+		return nil, err
+	}
+	return merge.InheritPastDescriptor(directories, replacement.SaveTime)
 }
 
 // visitDocument adds the successors of the document whose content version holds under a temporary name, as a removed
@@ -100,8 +118,8 @@ type successorSearch struct {
 	*Reader
 	successors []Successor
 	start      Version
-	// endTime is the save time of the version that follows start at its name, or 0.
-	endTime int64
+	// replacement is the version that follows start at its name, or nil.
+	replacement *record.Version
 	// hasFile holds the result of visitName for each visited name.
 	hasFile map[namespace.Key]bool
 }
@@ -140,7 +158,7 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 	}
 	hasFile = slices.ContainsFunc(versions, func(version *record.Version) bool { return namespace.GetLastLive(version) != nil })
 	if isStartName := len(s.hasFile) == 0; isStartName {
-		s.endTime = findEndTime(versions, s.start.Version)
+		s.replacement = findReplacement(versions, s.start.Version)
 	}
 	s.hasFile[key] = hasFile
 	for index, version := range versions {
@@ -166,14 +184,14 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 	return hasFile, nil
 }
 
-// findEndTime returns the save time of the first of versions, oldest first, that replaced or deleted version, or 0.
-func findEndTime(versions []*record.Version, version *record.Version) int64 {
+// findReplacement returns the first of versions, oldest first, that replaced or deleted version, or nil.
+func findReplacement(versions []*record.Version, version *record.Version) *record.Version {
 	for _, next := range versions {
 		if next.SaveTime > version.SaveTime && !next.IsRenamed && !namespace.HaveSameContent(next, version) {
-			return next.SaveTime
+			return next
 		}
 	}
-	return 0
+	return nil
 }
 
 // isBackupOfSave reports whether versions, oldest first, start with a rename to a backup name that a save

@@ -74,7 +74,7 @@ func (r *Reader) RestrictFileAccess(ctx context.Context, directoryID uint64, ver
 func (r *Reader) restrictByStates(states []Successor, descriptors [][]byte, presentIndex int, isUserSave bool) (restricted []byte, err error) {
 	restricted, presentMetadata := descriptors[presentIndex], states[presentIndex].Metadata
 	if isUserSave {
-		if restricted, err = r.inheritLaterGrants(restricted, states[presentIndex]); err != nil {
+		if restricted, err = r.inheritLaterGrants(restricted, false, states[presentIndex].DirectoryID, states[presentIndex].deletionTime); err != nil {
 			return nil, err
 		}
 	}
@@ -102,20 +102,21 @@ func (r *Reader) restrictByStates(states []Successor, descriptors [][]byte, pres
 	return restricted, err
 }
 
-// inheritLaterGrants returns descriptor, that of state, with the grants on its directory that missed it because it was deleted.
-func (r *Reader) inheritLaterGrants(descriptor []byte, state Successor) ([]byte, error) {
-	if state.deletionTime == 0 {
+// inheritLaterGrants returns descriptor, that of a file or directory in directoryID, with the grants that missed it because it was
+// removed at removalTime. That may be 0.
+func (r *Reader) inheritLaterGrants(descriptor []byte, isDirectory bool, directoryID uint64, removalTime int64) ([]byte, error) {
+	if removalTime == 0 {
 		return descriptor, nil
 	}
-	var directory *record.Directory
+	var directories []*record.Directory
 	err := r.config.Replica.Read(func(view *replica.View) (err error) {
-		directory, err = view.GetDirectory(view.ResolveDirectoryID(state.DirectoryID))
+		directories, err = view.ListPathDirectories(directoryID)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return merge.InheritLaterGrants(descriptor, directory.GetMetadata(), state.deletionTime)
+	return merge.InheritLaterGrants(descriptor, isDirectory, directories, removalTime)
 }
 
 // CompareFileAccess takes descriptor, a result of RestrictFileAccess, for the name in directoryID that shows the file or
@@ -137,17 +138,29 @@ func (r *Reader) CompareFileAccess(directoryID uint64, current *record.Version, 
 	return descriptor, merge.ListRevokedTrustees(resolved[0], resolved[1]), nil
 }
 
-// RestrictDirectoryAccess is RestrictFileAccess for a new directory in the place of one that was removed or moved.
-func (r *Reader) RestrictDirectoryAccess(directory *Directory) ([]byte, error) {
+// RestrictDirectoryAccess is RestrictFileAccess for a new directory in the place of one that was removed or moved. excluded holds
+// those to whom its parent has granted more since, and who do not get that.
+func (r *Reader) RestrictDirectoryAccess(ctx context.Context, directory *Directory) (restricted []byte, excluded []security.SID, err error) {
 	current, err := r.getCurrentDescriptor(directory.Id)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	restricted, err := r.restrictToReaders(current, directory.ParentId, directory.endTime)
+	extended := current
+	if !directory.HasLeftPath {
+		if extended, err = r.inheritLaterGrants(current, true, directory.ParentId, directory.endTime); err != nil {
+			return nil, nil, err
+		}
+	}
+	restricted, restrictedErr := r.restrictToReaders(current, directory.ParentId, directory.endTime)
+	extended, extendedErr := r.restrictToReaders(extended, directory.ParentId, directory.endTime)
+	if ctx.Value(userSaveKey{}) != nil {
+		restricted = extended
+	}
+	excluded = merge.ListRevokedTrustees(extended, restricted)
 	if !directory.HasLeftPath && bytes.Equal(restricted, current) {
 		restricted = directory.Metadata.GetSecurityDescriptor()
 	}
-	return restricted, err
+	return restricted, excluded, errors.Join(restrictedErr, extendedErr)
 }
 
 // restrictToReaders applies the revocations that missed a file or directory because it left directoryID at

@@ -135,6 +135,10 @@ func (b *timelineBuilder) add(version *record.Version, isRecent bool) *mention {
 		item.Version.Version = namespace.CopyVersion(item.Version.Version)
 		item.Author, item.MovedFrom, item.MovedTo = version.Author, version.MovedFrom, version.MovedTo
 	}
+	if len(item.GetReplacedDescriptor()) == 0 && len(version.GetReplacedDescriptor()) > 0 { // No row has it.
+		item.Version.Version = namespace.CopyVersion(item.Version.Version)
+		item.ReplacedDescriptor = version.ReplacedDescriptor
+	}
 	item.isRecent = item.isRecent || isRecent
 	return item
 }

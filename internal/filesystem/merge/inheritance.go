@@ -93,28 +93,51 @@ func Protect(encoded []byte) []byte {
 	return descriptor.Encode()
 }
 
-// InheritLaterGrants returns encoded, the descriptor of a file that left directory at removalTime, with the grants that directory
-// has gained since and would have passed to it.
-func InheritLaterGrants(encoded []byte, directory *record.Metadata, removalTime int64) ([]byte, error) {
-	descriptor, parent := parseDescriptor(encoded), parseDescriptor(directory.GetSecurityDescriptor())
-	if descriptor == nil || descriptor.DACL == nil || parent == nil || IsProtected(encoded) {
+// listLaterGrants returns the inheritable grants that the last of directories, which start at the root, has gained after
+// removalTime, or has missed since because it was removed. The denials that limit them precede them.
+func listLaterGrants(directories []*record.Directory, removalTime int64) ([]security.ACE, error) {
+	var passed []security.ACE
+	for _, directory := range directories {
+		stored := directory.Metadata.GetSecurityDescriptor()
+		if len(stored) > 0 && (!directory.IsRemoved || IsProtected(stored)) { // A client applies a grant to a live directory itself.
+			passed = nil
+		}
+		inherited, err := security.Inherit(&security.Descriptor{DACL: &security.ACL{Entries: passed}}, nil, true, &security.Token{User: security.Administrators, PrimaryGroup: security.Users})
+		if err != nil {
+			return nil, err
+		}
+		gainedMasks := accessChanges(directory.Metadata.GetAccessChanges()).selectAfter(removalTime).sumRights().gainedByEntry
+		own := slices.DeleteFunc(listEntries(parseDACL(stored)), func(entry security.ACE) bool {
+			return !isDenial(entry) && (entry.Type != security.ACEAllow || entry.Mask&gainedMasks[hashEntry(entry)] == 0)
+		})
+		passed = slices.DeleteFunc(slices.Concat(own, inherited.DACL.Entries), func(entry security.ACE) bool { return entry.Flags&inheritFlags == 0 })
+	}
+	slices.SortStableFunc(passed, compareCanonically)
+	return passed, nil
+}
+
+// InheritLaterGrants returns encoded, the descriptor of a file or directory that left the last of directories at removalTime, with the
+// grants that would have passed to it since. directories starts at the root.
+func InheritLaterGrants(encoded []byte, isDirectory bool, directories []*record.Directory, removalTime int64) ([]byte, error) {
+	descriptor := parseDescriptor(encoded)
+	if descriptor == nil || descriptor.DACL == nil || IsProtected(encoded) {
 		return encoded, nil
 	}
-	gainedMasks := map[uint32]uint32{}
-	for _, change := range accessChanges(directory.AccessChanges).selectAfter(removalTime) {
-		for _, rights := range change.GetRights() {
-			gainedMasks[rights.GetEntryHash()] |= rights.GetGainedMask()
+	entries, err := listLaterGrants(directories, removalTime)
+	if err != nil || !slices.ContainsFunc(entries, func(entry security.ACE) bool {
+		reachesChild := !isDirectory && entry.Flags&security.ACEObjectInherit != 0 ||
+			isDirectory && (entry.Flags&security.ACEContainerInherit != 0 || entry.Flags&security.ACENoPropagate == 0)
+		return !isDenial(entry) && reachesChild
+	}) {
+		return encoded, err
+	}
+	parent := &security.Descriptor{DACL: &security.ACL{Entries: entries}}
+	for _, directory := range directories {
+		if stored := parseDescriptor(directory.Metadata.GetSecurityDescriptor()); stored != nil {
+			parent.Control = stored.Control
 		}
 	}
-	gained := slices.DeleteFunc(listEntries(parent.DACL), func(entry security.ACE) bool {
-		return entry.Type != security.ACEAllow || entry.Flags&security.ACEObjectInherit == 0 || entry.Mask&gainedMasks[hashEntry(entry)] == 0
-	})
-	if len(gained) == 0 {
-		return encoded, nil
-	}
-	// A denial of the directory limits its grants.
-	parent.DACL = &security.ACL{Entries: slices.Concat(slices.DeleteFunc(listEntries(parent.DACL), func(entry security.ACE) bool { return !isDenial(entry) }), gained)}
-	inherited, err := security.Inherit(parent, nil, false, &security.Token{User: descriptor.Owner, PrimaryGroup: descriptor.Group})
+	inherited, err := security.Inherit(parent, nil, isDirectory, &security.Token{User: descriptor.Owner, PrimaryGroup: descriptor.Group})
 	if err != nil {
 		return nil, err
 	}

@@ -73,8 +73,8 @@ func inheritRevocations(created, parent *record.Metadata, unseen accessChanges, 
 	}
 	latest := unseen[len(unseen)-1]
 	restricted = Derive(restricted, created, latest.GetStamp())
-	if isDirectory { // What its site has created in it lacks the revocation too.
-		change := restricted.AccessChanges[len(restricted.AccessChanges)-1]
+	change := restricted.AccessChanges[len(restricted.AccessChanges)-1]
+	if change.User = latest.GetUser(); isDirectory { // What its site has created in it lacks the revocation too.
 		change.Site, change.SeenSequence = latest.GetSite(), unseen[0].GetSeenSequence()
 	}
 	return restricted

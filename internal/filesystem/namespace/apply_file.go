@@ -117,7 +117,7 @@ func dropChangeFields(version *record.Version) *record.Version {
 	version = CopyVersion(version)
 	version.Predecessors, version.PreviousNames, version.HasStoredFileId = nil, nil, false
 	version.UnchangedFields, version.RenamesParent, version.RacesRename = 0, false, false
-	version.DocumentNames, version.SeenSequence = nil, 0
+	version.DocumentNames, version.SeenSequence, version.ReplacedDescriptor = nil, 0, nil
 	version.Replaced = dropChangeFields(version.Replaced)
 	return version
 }

@@ -121,7 +121,11 @@ func (a applier) shareRevocations(key Key, metadata *record.Metadata, site strin
 			continue
 		}
 		entry := a.GetEntry(member)
-		if slices.ContainsFunc(revocations, func(revocation *record.AccessChange) bool { return !hasSeenEntry(revocation, metadata, site, entry) }) {
+		missesMember := func(revocation *record.AccessChange) bool {
+			isLacking := a.GetFormatVersion() < FormatVersion5 || slices.Contains(merge.LineageRule.ListLacking(stored, metadata), revocation)
+			return isLacking && !hasSeenEntry(revocation, metadata, site, entry)
+		}
+		if slices.ContainsFunc(revocations, missesMember) {
 			restricted := merge.CopyForIndex(getLineageRule(a).Apply(stored, metadata))
 			a.PutEntry(member, replaceVersion(entry, WithMetadata(entry.Version, restricted), entry.Sequence))
 			a.shareRevocations(member, restricted, site, false) // A conflict copy has a lineage of its own.

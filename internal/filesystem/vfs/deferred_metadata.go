@@ -176,5 +176,5 @@ func (t *transaction) recoverDeferredDescriptor(draft *record.Draft) error {
 	}
 	current := shown.Version.Metadata.GetSecurityDescriptor()
 	change := MetadataChange{SecurityDescriptor: merge.RebaseDescriptor(draft.DeferredDescriptor, draft.InterimDescriptor, current)}
-	return t.SetFileMetadata(key, change.applyTo(shown.Version.Metadata))
+	return t.SetFileMetadata(key, change.applyTo(shown.Version.Metadata), draft.Version.User)
 }

@@ -121,7 +121,7 @@ func (t *transaction) setFileMetadata(h *fileHandle, client Client, change Metad
 			if err := t.preserveArrival(key, shown, false); err != nil {
 				return false, err
 			}
-			if err := t.SetFileMetadata(key, metadata); err != nil {
+			if err := t.SetFileMetadata(key, metadata, client.User); err != nil {
 				return false, err
 			}
 		}

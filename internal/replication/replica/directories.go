@@ -113,10 +113,7 @@ func (t *Transaction) SetDirectoryMetadata(id uint64, metadata *record.Metadata,
 		previous = &record.Metadata{}
 	}
 	metadata = merge.Derive(metadata, previous, now)
-	if t.FormatVersion() >= namespace.FormatVersion5 && metadata.SecurityStamp != previous.SecurityStamp { // Derive has added a change.
-		change := metadata.AccessChanges[len(metadata.AccessChanges)-1]
-		change.Site, change.SeenSequence = t.replica.config.Site, t.Position()
-	}
+	t.attributeAccessChange(metadata, previous, user)
 	metadata.AttributesStamp = max(now, previous.AttributesStamp+1) // It also covers times and streams.
 	metadata.Ancestors = merge.AppendAncestor(previous.Ancestors, previous)
 	changedNames := listChangedStreams(directory.Streams, streams)

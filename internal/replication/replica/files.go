@@ -224,29 +224,49 @@ func (t *Transaction) findSavedOriginal(source, destination namespace.Key, write
 	if node.Version.IsTombstone && !isRecent && !isStalledSave {
 		return nil, nil
 	}
-	if !isTemporary && t.hasAccessChangeAfterRename(node.Version) {
-		return nil, nil
+	if !isTemporary {
+		if hasChange, err := t.hasAccessChangeAfterRename(node.Version); hasChange || err != nil {
+			return nil, err
+		}
 	}
 	return original, nil
 }
 
 // hasAccessChangeAfterRename reports whether version is the tombstone of a file that was renamed to an ordinary name, and
-// whose DACL a client of this site has changed since. No save does that to its backup.
-func (t *Transaction) hasAccessChangeAfterRename(version *record.Version) bool {
+// whose DACL a client has changed under that name. No save does that to its backup.
+func (t *Transaction) hasAccessChangeAfterRename(version *record.Version) (bool, error) {
 	if !isRenamedToOrdinaryName(version) {
-		return false
+		return false, nil
 	}
 	stamp, _ := t.replica.accessChangeStamps.Get(merge.GetDocumentID(version.Replaced.GetMetadata()))
-	return version.Site == t.replica.config.Site && stamp > version.SaveTime
+	if version.Site == t.replica.config.Site && stamp > version.SaveTime {
+		return true, nil
+	}
+	key := namespace.GetNameKey(version.MovedTo)
+	renamed, lookupErr := t.Lookup(key)
+	entry, entryErr := t.GetEntry(key)
+	if err := cmp.Or(lookupErr, entryErr); err != nil || !merge.IsSameDocument(renamed.Version.GetMetadata(), version.Replaced.GetMetadata()) {
+		return false, err
+	}
+	return slices.ContainsFunc(merge.ListDACLChanges(renamed.Version.Metadata), func(change *record.AccessChange) bool {
+		if change.Site == version.Site {
+			return change.Stamp > version.SaveTime
+		}
+		// Another site has shown the new name only if it had received the entry there.
+		return change.Site != "" && entry.GetVersion().GetSaveId() == renamed.Version.SaveId && change.SeenSequence >= entry.Sequence
+	}), nil
 }
 
 // SetFileMetadata replaces the metadata of the file at key without a new save.
-func (t *Transaction) SetFileMetadata(key namespace.Key, metadata *record.Metadata) error {
+func (t *Transaction) SetFileMetadata(key namespace.Key, metadata *record.Metadata, user string) error {
 	node, err := t.lookupFile(key)
 	if err != nil {
 		return err
 	}
 	changed, err := t.stageMetadata(key, node.Version, node.Version.Name, metadata)
+	if err == nil {
+		t.attributeAccessChange(changed.Metadata, node.Version.Metadata, user)
+	}
 	if err == nil && !merge.HaveSameDACL(metadata, node.Version.Metadata) {
 		err = cmp.Or(t.addRenameSourceName(changed), t.addSeparateBranches(changed))
 		const stampSizeBytes = 64
@@ -332,6 +352,11 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 		version.Site = r.config.Site
 		version.SaveTime = max(cmp.Or(version.SaveTime, now), latestTime+1)
 	}
+	if !file.IsMetadataOnly {
+		if version.ReplacedDescriptor, err = t.resolveReplacedDescriptor(key.DirectoryID, node.Version); err != nil {
+			return 0, err
+		}
+	}
 	var recreated *record.Metadata
 	if previous == nil && !version.IsTombstone && !file.IsMetadataOnly {
 		if recreated, err = t.continueRecreatedFile(key, version, node.Version); err != nil {
@@ -385,6 +410,15 @@ func (t *Transaction) deriveMetadata(key namespace.Key, version *record.Version,
 	version.SeenSequence = t.Position()
 	if changes := version.Metadata.AccessChanges; version.Metadata.SecurityStamp != previous.GetSecurityStamp() { // Derive has added one.
 		changes[len(changes)-1].SeenSequence = version.SeenSequence
+	}
+	t.attributeAccessChange(version.Metadata, previous, version.User)
+}
+
+// attributeAccessChange records the origin of the access change, if any, that merge.Derive has added to previous to give metadata.
+func (t *Transaction) attributeAccessChange(metadata, previous *record.Metadata, user string) {
+	if t.FormatVersion() >= namespace.FormatVersion5 && metadata.SecurityStamp != previous.GetSecurityStamp() && len(metadata.AccessChanges) > 0 {
+		change := metadata.AccessChanges[len(metadata.AccessChanges)-1]
+		change.Site, change.User, change.SeenSequence = t.replica.config.Site, user, t.Position()
 	}
 }
 

@@ -18,3 +18,13 @@ func (v *View) DescribeInheritance(directoryID uint64, metadata *record.Metadata
 		ReplacedSecurityStamp: replaced.GetMetadata().GetSecurityStamp(),
 	}
 }
+
+// resolveReplacedDescriptor returns Version.replaced_descriptor for the successor of base, which may be nil, in directoryID.
+func (v *View) resolveReplacedDescriptor(directoryID uint64, base *record.Version) ([]byte, error) {
+	replaced := namespace.GetLastLive(base)
+	// A save can first move its file aside.
+	if replaced == nil || base.IsTombstone && !base.IsRenamed || len(replaced.Metadata.GetSecurityDescriptor()) > 0 || v.FormatVersion() < namespace.FormatVersion5 {
+		return nil, nil
+	}
+	return v.ResolveFileDescriptor(directoryID, replaced.Metadata)
+}

@@ -52,7 +52,7 @@ func (r *userRequest) showPath() error {
 	}
 	text := r.request.Form.Get("path")
 	if !r.request.Form.Has("path") {
-		text = r.config.Shares[0].Path
+		text = r.encodePath(r.config.Shares[0].Path)
 	}
 	storedPath, err := r.parsePath(text)
 	if err != nil || !r.mayReadName(storedPath) {

@@ -2,7 +2,10 @@ package portal
 
 import (
 	"path"
+	"slices"
 	"strings"
+
+	"sitefs/internal/server/smb/files"
 )
 
 // The names above a share belong to no share, so no link, form or message has them.
@@ -21,12 +24,16 @@ func (p *Portal) encodePath(storedPath string) string {
 	return encoded
 }
 
-// decodePath reverses encodePath. The result is unchecked.
+// decodePath reverses encodePath. The result is unchecked. Unless a share is the volume's root, any other text gives the
+// root, so that no guess of a share's directory can be confirmed.
 func (p *Portal) decodePath(encoded string) string {
 	for _, share := range p.config.Shares {
 		if rest, hasPrefix := strings.CutPrefix(encoded+"/", "/"+share.Name+"/"); hasPrefix && share.Path != "" {
 			return strings.TrimSuffix(share.Path+"/"+rest, "/")
 		}
+	}
+	if !slices.ContainsFunc(p.config.Shares, func(share files.Share) bool { return share.Path == "" }) {
+		return ""
 	}
 	return encoded
 }

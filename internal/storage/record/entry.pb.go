@@ -514,8 +514,9 @@ type AccessChange struct {
 	// From format version 4: the branch IDs of the other files of the document that this gateway showed at its previous names,
 	// or that of the backup whose name a new file has taken with an inherited DACL.
 	SeparateBranchIds []uint64 `protobuf:"fixed64,91,rep,packed,name=separate_branch_ids,json=separateBranchIds,proto3" json:"separate_branch_ids,omitempty"`
-	// From format version 5, in a directory: the site whose client made the change.
+	// From format version 5: the site whose client made the change, and its user.
 	Site string `protobuf:"bytes,150,opt,name=site,proto3" json:"site,omitempty"`
+	User string `protobuf:"bytes,151,opt,name=user,proto3" json:"user,omitempty"`
 	// In some changes of a long list: one for each inheritable grant of the new DACL. They outlast the changes that a list drops.
 	GainStamps    []*GainStamp `protobuf:"bytes,160,rep,name=gain_stamps,json=gainStamps,proto3" json:"gain_stamps,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -611,6 +612,13 @@ func (x *AccessChange) GetSeparateBranchIds() []uint64 {
 func (x *AccessChange) GetSite() string {
 	if x != nil {
 		return x.Site
+	}
+	return ""
+}
+
+func (x *AccessChange) GetUser() string {
+	if x != nil {
+		return x.User
 	}
 	return ""
 }
@@ -1080,8 +1088,11 @@ type Version struct {
 	// From format version 3, only in a change: the previous_names of the unstored files that it continues through
 	// saves by temporary file.
 	DocumentNames []*FileName `protobuf:"bytes,83,rep,name=document_names,json=documentNames,proto3" json:"document_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From format version 5, never in the index: the descriptor that the file which this version replaces or deletes inherited
+	// at that moment, if it stored none.
+	ReplacedDescriptor []byte `protobuf:"bytes,153,opt,name=replaced_descriptor,json=replacedDescriptor,proto3" json:"replaced_descriptor,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -1341,6 +1352,13 @@ func (x *Version) GetRacesRename() bool {
 func (x *Version) GetDocumentNames() []*FileName {
 	if x != nil {
 		return x.DocumentNames
+	}
+	return nil
+}
+
+func (x *Version) GetReplacedDescriptor() []byte {
+	if x != nil {
+		return x.ReplacedDescriptor
 	}
 	return nil
 }
@@ -1840,7 +1858,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x11creation_sequence\x18\x98\x01 \x01(\x04R\x10creationSequenceJ\x04\b4\x105J\x06\b\x96\x01\x10\x97\x01\"u\n" +
 	"\vInheritance\x12.\n" +
 	"\x13seen_revocation_ids\x18\x01 \x03(\x06R\x11seenRevocationIds\x126\n" +
-	"\x17replaced_security_stamp\x18\x02 \x01(\x03R\x15replacedSecurityStamp\"\x85\x03\n" +
+	"\x17replaced_security_stamp\x18\x02 \x01(\x03R\x15replacedSecurityStamp\"\x9a\x03\n" +
 	"\fAccessChange\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12'\n" +
 	"\x0fdescriptor_hash\x18\x02 \x01(\aR\x0edescriptorHash\x12#\n" +
@@ -1851,7 +1869,8 @@ const file_entry_proto_rawDesc = "" +
 	"parent_ids\x18P \x03(\x06R\tparentIds\x12#\n" +
 	"\rseen_sequence\x18Z \x01(\x04R\fseenSequence\x12.\n" +
 	"\x13separate_branch_ids\x18[ \x03(\x06R\x11separateBranchIds\x12\x13\n" +
-	"\x04site\x18\x96\x01 \x01(\tR\x04site\x12:\n" +
+	"\x04site\x18\x96\x01 \x01(\tR\x04site\x12\x13\n" +
+	"\x04user\x18\x97\x01 \x01(\tR\x04user\x12:\n" +
 	"\vgain_stamps\x18\xa0\x01 \x03(\v2\x18.sitefs.record.GainStampR\n" +
 	"gainStamps\"@\n" +
 	"\tGainStamp\x12\x1d\n" +
@@ -1885,8 +1904,7 @@ const file_entry_proto_rawDesc = "" +
 	"\rexpected_etag\x18\x03 \x01(\tR\fexpectedEtag\x12#\n" +
 	"\robject_offset\x18\x04 \x01(\rR\fobjectOffset\x12\x1f\n" +
 	"\vobject_size\x18\x05 \x01(\rR\n" +
-	"objectSize\"\xd8\n" +
-	"\n" +
+	"objectSize\"\x8a\v\n" +
 	"\aVersion\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1926,7 +1944,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x10unchanged_fields\x18P \x01(\rR\x0funchangedFields\x12%\n" +
 	"\x0erenames_parent\x18Q \x01(\bR\rrenamesParent\x12!\n" +
 	"\fraces_rename\x18R \x01(\bR\vracesRename\x12>\n" +
-	"\x0edocument_names\x18S \x03(\v2\x17.sitefs.record.FileNameR\rdocumentNames\"\xf1\x01\n" +
+	"\x0edocument_names\x18S \x03(\v2\x17.sitefs.record.FileNameR\rdocumentNames\x120\n" +
+	"\x13replaced_descriptor\x18\x99\x01 \x01(\fR\x12replacedDescriptor\"\xf1\x01\n" +
 	"\x05Entry\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
 	"\aversion\x18\x02 \x01(\v2\x16.sitefs.record.VersionR\aversion\x12\x1e\n" +

@@ -124,6 +124,9 @@ func (u objectUpdate) succeedHead(ctx context.Context, head *record.Version) (_ 
 		modified := version.Metadata.WriteTime
 		version.Name, version.ConflictOf, version.Metadata = head.Name, head.ConflictOf, merge.CopyMetadata(head.Metadata)
 		version.Metadata.WriteTime, version.Metadata.ChangeTime = modified, modified
+		if len(head.Metadata.GetSecurityDescriptor()) == 0 && u.directoryID == u.parentID && u.index.FormatVersion() >= namespace.FormatVersion5 {
+			version.ReplacedDescriptor = u.version.Metadata.SecurityDescriptor
+		}
 	}
 	return version, nil
 }

@@ -151,7 +151,7 @@ func (j *Job) walkPath(ctx context.Context, visit func(task)) error {
 	}
 	var parent *directory
 	for _, component := range components[:len(components)-1] {
-		parent = j.newDirectory(parent, component.Directories, true)
+		parent = j.newDirectory(ctx, parent, component.Directories, true)
 	}
 	if j.Request.VersionID != "" && len(last.Files) == 0 {
 		return api.Errorf(http.StatusBadRequest, "%q is a directory, expected a file with version_id", j.Request.Path)
@@ -177,7 +177,7 @@ func (j *Job) walkPath(ctx context.Context, visit func(task)) error {
 		detail := "that time is before the retention of gc, so files that were deleted since then may be gone without a trace"
 		visit(task{item: api.RestoreItem{Action: api.ActionSkip, Path: j.Request.Path, Detail: detail}})
 	}
-	root := j.newDirectory(parent, lineage, true)
+	root := j.newDirectory(ctx, parent, lineage, true)
 	return j.walkDirectory(ctx, root, lineage.GetLive(), func(t task) {
 		t.roots = lineage
 		visit(t)
@@ -193,6 +193,9 @@ func (j *Job) walkDirectory(ctx context.Context, current *directory, root *histo
 	if current.past != nil {
 		j.destinations.Store(current.past.Id, current)
 	}
+	if live := current.lineage.GetLive(); live != nil && j.hasAccessChangeOfUser(live.Metadata) {
+		visit(task{item: j.describeAccessChange(cmp.Or(current.path, "/"))})
+	}
 	if j.isMissing(current) {
 		visit(task{emptyDirectory: current})
 	}
@@ -206,7 +209,7 @@ func (j *Job) walkDirectory(ctx context.Context, current *directory, root *histo
 		}
 		subdirectories, err := j.selectDirectories(current, child.Directories, root, visit)
 		if err == nil && len(subdirectories) > 0 {
-			err = j.walkDirectory(ctx, j.newDirectory(current, subdirectories, false), root, visit)
+			err = j.walkDirectory(ctx, j.newDirectory(ctx, current, subdirectories, false), root, visit)
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
@@ -222,7 +225,7 @@ func (j *Job) mayDiffer(parent *directory, child *history.Child) bool {
 		return false
 	}
 	for _, file := range child.Files {
-		if history.IsAfter(file.Version, j.getEarliestSaveTime()) {
+		if history.IsAfter(file.Version, j.getEarliestSaveTime()) || j.hasAccessChangeOfUser(file.Version.GetMetadata()) {
 			return true
 		}
 	}
@@ -248,11 +251,18 @@ func (j *Job) runTask(ctx context.Context, t task) (err error) {
 	item := t.item
 	if t.emptyDirectory != nil {
 		item = api.RestoreItem{Action: api.ActionMakeDirectory, Path: t.emptyDirectory.path}
-		if !j.Request.DryRun {
+		var excluded []security.SID
+		if _, excluded, err = j.History.RestrictDirectoryAccess(ctx, t.emptyDirectory.past); len(excluded) > 0 {
+			item.Detail = j.DescribeRevocation(excluded)
+		}
+		if err == nil && !j.Request.DryRun {
 			_, err = t.emptyDirectory.getID()
 		}
 	} else if t.child != nil {
 		item, err = j.restoreFile(ctx, t)
+		if entry := t.getCurrentEntry(); item.Action != api.ActionDelete && j.hasAccessChangeOfUser(entry.GetVersion().GetMetadata()) {
+			j.recordItem(j.describeAccessChange(path.Join(t.parent.path, entry.Version.Name)))
+		}
 	}
 	if isSkipped(err) {
 		item.Action, item.Detail, err = api.ActionSkip, err.Error(), nil
@@ -312,7 +322,7 @@ func (j *Job) findPast(parent *directory, lineage history.Lineage) *history.Dire
 }
 
 // newDirectory takes a lineage that is not empty. isRequested means that it is a component of Request.Path.
-func (j *Job) newDirectory(parent *directory, lineage history.Lineage, isRequested bool) *directory {
+func (j *Job) newDirectory(ctx context.Context, parent *directory, lineage history.Lineage, isRequested bool) *directory {
 	newest := lineage[0]
 	result := &directory{lineage: lineage, past: j.findPast(parent, lineage), getID: func() (uint64, error) { return newest.Id, nil }}
 	if isRequested && result.past == nil {
@@ -322,18 +332,18 @@ func (j *Job) newDirectory(parent *directory, lineage history.Lineage, isRequest
 		result.path = path.Join(parent.path, newest.Name)
 	}
 	if !newest.IsLive() {
-		result.getID = sync.OnceValues(func() (uint64, error) { return j.makeDirectory(parent, cmp.Or(result.past, newest)) })
+		result.getID = sync.OnceValues(func() (uint64, error) { return j.makeDirectory(ctx, parent, cmp.Or(result.past, newest)) })
 	}
 	return result
 }
 
-func (j *Job) makeDirectory(parent *directory, past *history.Directory) (id uint64, err error) {
+func (j *Job) makeDirectory(ctx context.Context, parent *directory, past *history.Directory) (id uint64, err error) {
 	parentID, err := parent.getID()
 	if err != nil {
 		return 0, err
 	}
 	metadata := merge.CopyMetadata(past.Metadata)
-	if metadata.SecurityDescriptor, err = j.History.RestrictDirectoryAccess(past); err != nil {
+	if metadata.SecurityDescriptor, _, err = j.History.RestrictDirectoryAccess(ctx, past); err != nil {
 		return 0, err
 	}
 	isMade := false
