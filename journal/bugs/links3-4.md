@@ -8,3 +8,5 @@
 - **Limit:** That time is only in memory. After a restart within that minute, or another office's restriction, the new file still grants too little.
 - **Test:** `access/acl_lands_on_file_renamed_to_old_name.py`, `revocations_in_renames.txt`.
 - **Expected failure:** `access/remote_acl_lands_on_file_renamed_to_old_name.py`, for another office's restriction.
+- **Last fix:** From format version 5 a change of a file's ACL records its site. The new file is another document if the renamed one has a change by this site since the rename, or by a site that had received the renamed entry.
+  A revocation that raced the rename has neither, so it still reaches the new file. Cost: the site's name in each change. That script failed before the fix.

@@ -6,3 +6,5 @@
 - **Fix:** It lacks the rights that those have gained since it was replaced, by their lists of changes. For a list that has been cut short, see rights2-3.
 - **Remains:** A removed denial is not reconstructed. An imported file, or a directory without an ACL of its own, that is moved into a more open directory still inherits there.
 - **Test:** `test/regression/access/grant_opens_deleted_import.py`.
+- **Second fix:** From format version 5, the save or delete that replaces such a version records what it inherited, in its entry object, and history uses that. Cost: one descriptor in that object and its feed record.
+  Only what df049876 replaced is still reconstructed. `access/move_opens_deleted_import.py` failed without the fix.

@@ -6,3 +6,5 @@
 - **Fix:** Every eighth change of a long list records when each inheritable entry last gained a right, in the optional `AccessChange.gain_stamps`. Cost: about 18 bytes for each entry, in 4 of 32 changes.
 - **Remains:** Without such a record the version stays closed: after changes that df049876 made, beyond 256 entries, or when large changes leave fewer than 8 in the list. An entry that was widened in a dropped change grants nothing.
 - **Test:** `test/regression/access/many_acl_changes_close_imported_history.py`, and `TestPastDescriptorSurvivesTrimmedChanges`.
+- **Second fix:** That of [rights-6](rights-6.md) needs no list of changes. The remainder applies only to versions that df049876 replaced, for which no record exists; opening those would be a leak.
+  `access/move_opens_deleted_import.py` failed without the fix.

@@ -7,3 +7,5 @@
 - **Second cause:** `TestEffectiveAccessMatchesModel` found that a deleted file which had begun as a conflict copy rejoined that lineage, and so got its earlier ACL. A restored file now has only the lineage of the live file that it replaces.
 - **Remains:** A directory that a restore makes again has its last ACL, without later grants.
 - **Test:** `test/regression/portal/restore_locks_out_colleague.py`, and `TestEffectiveAccessMatchesModel`.
+- **Second fix:** On the page, a directory that is made again, and what is restored in it, gets the later grants of its nearest live ancestor, unless inheritance is disabled on the way. The command names those who lack them.
+  Cost: none measured. `portal/restored_directory_lacks_later_grant.py` failed without the fix.
