@@ -15,6 +15,8 @@ const (
 	temporaryPollInterval = 500 * time.Millisecond
 	// blockingTemporaryHold is how long a temporary file is held while another change waits for it.
 	blockingTemporaryHold = 50 * time.Millisecond
+	// slowStoreNewFileHold is how long any new file may be a temporary one on a slow store, where storing that costs two commits.
+	slowStoreNewFileHold = 250 * time.Millisecond
 	// planDelaysPerSave is roughly how many times longer than one plan the requests of a save wait for locks and processors.
 	planDelaysPerSave = 50
 	// displacedHold is how long a queue may be blocked before a version that has since been renamed
@@ -136,7 +138,11 @@ func opensSaveGap(queue []*record.Change, count int) bool {
 
 // holdTemporary returns queue, or nil while it is a temporary file that may still go away.
 func (u *upload) holdTemporary(queue []*record.Change) []*record.Change {
-	if !savestep.IsTemporaryWrite(queue[len(queue)-1]) {
+	if last := queue[len(queue)-1]; !savestep.IsTemporaryWrite(last) {
+		isNewFile := len(queue) == 1 && !last.GetFile().BaseWasLive && !last.GetFile().IsConflictCopy && len(getVersion(last).PreviousNames) == 0
+		if isNewFile && u.config.Feed.IsStoreSlow() && u.hold(last, slowStoreNewFileHold) {
+			return nil
+		}
 		return queue
 	}
 	duration := savestep.FastStepTimeout
