@@ -135,14 +135,20 @@ func (t *transaction) recoverDraft(draft *record.Draft) error {
 		draft = proto.CloneOf(draft)
 		draft.Version.Name = found.name
 	}
-	hasOtherEdit := namespace.IsLive(shown.Version) && !t.volume.haveSameData(shown.Version, draft.Base) && !t.volume.haveSameData(shown.Version, version)
-	isReplaced := shown.Version.GetSaveTime() > version.SaveTime && (hasOtherEdit || t.volume.mayEndDraft(shown, draft))
-	if isReplaced && draft.IsDataModified && !namespace.IsDisposable(version.Name, version) {
+	if t.volume.isDraftReplaced(shown, draft) {
 		version.Site = t.volume.config.Replica.Site()
 		return t.keepUnmerged(replacement{decodeClient(draft.Client), directoryID, version, replacesState})
 	}
 	_, err = t.saveFile(draft)
 	return err
+}
+
+// isDraftReplaced reports whether shown keeps its name against draft, whose writer was lost with an earlier process.
+func (v *Volume) isDraftReplaced(shown replica.Node, draft *record.Draft) bool {
+	version := draft.Version
+	hasOtherEdit := namespace.IsLive(shown.Version) && !v.haveSameData(shown.Version, draft.Base) && !v.haveSameData(shown.Version, version)
+	isReplaced := shown.Version.GetSaveTime() > version.SaveTime && (hasOtherEdit || v.mayEndDraft(shown, draft))
+	return isReplaced && draft.IsDataModified && !namespace.IsDisposable(version.Name, version)
 }
 
 // mayEndDraft reports whether shown, which is later than draft, may be a rollback or a removal by the writer of draft that

@@ -58,6 +58,8 @@ type recoveryState struct {
 	files   map[uint64]*recoveredFile
 	mu      sync.Mutex
 	handles []*recoveredHandle
+	// orphanedSaveIDs holds the save ID of each draft whose writer is lost, but whose branch other handles continue.
+	orphanedSaveIDs sync.Map
 }
 
 // replayLatest visits the last record of kind with each ID, in the order of the first ones, and retires the others.

@@ -133,6 +133,10 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 		}
 		return &snapshot{version: draft.Base}, err
 	}
+	if _, isOrphan := t.volume.recovery.orphanedSaveIDs.Load(version.SaveId); isOrphan && t.volume.isDraftReplaced(shown, draft) {
+		version.Site = t.volume.config.Replica.Site()
+		return &snapshot{version: version, isConflictCopy: true}, t.keepUnmerged(replacement{decodeClient(draft.Client), key.DirectoryID, version, replacesState})
+	}
 	if isUndo, err := t.isOutdatedUndo(draft, shown.Version); err != nil {
 		return nil, err
 	} else if isUndo { // The other edit keeps the name.

@@ -539,6 +539,9 @@ func (r *reopening) adoptDrafts(b *branch) {
 	if b.flushed != nil {
 		v.loadedDrafts = slices.DeleteFunc(v.loadedDrafts, func(draft *record.Draft) bool { return draft == b.flushed })
 		v.draftsByClient.addBranch(b.flushedBy.client, b)
+		if b.flushedBy.isClosed && !b.flushedChange.isClosed {
+			v.recovery.orphanedSaveIDs.Store(b.flushed.Version.SaveId, true)
+		}
 	}
 }
 
