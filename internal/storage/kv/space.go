@@ -49,6 +49,9 @@ type stall struct {
 // NewSpaceGuard returns a guard for the stores on disk.
 func NewSpaceGuard(disk platform.Disk, logger *slog.Logger, mayStall func() bool) *SpaceGuard {
 	g := &SpaceGuard{disk: disk, logger: logger, mayStall: mayStall, stalls: map[*byte]stall{}}
+	if freeBytes, err := disk.FreeBytes(); err == nil && freeBytes < reserveBytes { // A store opens only once its log is in a table.
+		g.releaseReserve()
+	}
 	g.RestoreReserve()
 	return g
 }
@@ -162,7 +165,11 @@ func (g guardedFS) openGuarded(open func() (vfs.File, error)) (file vfs.File, er
 
 func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if filepath.Ext(name) == ".sst" {
-		return g.FS.Create(name, category)
+		file, err := g.FS.Create(name, category)
+		if err != nil {
+			return nil, delayIfFull(err)
+		}
+		return tableFile{file}, nil
 	}
 	return g.openGuarded(func() (vfs.File, error) { return g.FS.Create(name, category) })
 }
@@ -183,4 +190,19 @@ func (f guardedFile) Write(data []byte) (count int, err error) {
 		return err
 	})
 	return count, err
+}
+
+type tableFile struct{ vfs.File }
+
+func (f tableFile) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	return count, delayIfFull(err)
+}
+
+// delayIfFull returns err, after spaceRetryInterval if it is ENOSPC. Pebble repeats a flush at once, and logs each failure.
+func delayIfFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		time.Sleep(spaceRetryInterval)
+	}
+	return err
 }
