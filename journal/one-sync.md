@@ -23,7 +23,7 @@ If the mirror has all the bytes of the round, recovery can put them back, and ne
 | **`sync_file_range` on the mirror, then the segment's sync** | **0.59** | **0.53** | Chosen |
 | The copy in the segment itself | 0.48 | 0.32 | A power loss and the loss of that file would leave the last saves unnamed |
 
-The chosen one relies on one flush covering the whole device, and on the mirror's bytes being overwrites. So it is used on ext4 and XFS, the mirror grows in steps of 128 KiB of zeros, and a round that grows it syncs both files.
+The chosen one relies on one flush covering the whole device, and on the mirror's bytes being overwrites. So it is used only on ext4 without data journaling ([journal-38](bugs/journal-38.md)), the mirror grows in steps of 128 KiB of zeros, and a round that grows it syncs both files.
 With `data=journal`, or blocks that a reflink shares, the mirror's last round may be lost in a power loss. The segment's durability does not depend on any of this.
 
 Two syncs remain for a round of over 256 KiB, the first of a segment, other file systems, and a pair, whose standby syncs rounds in any order. A small save's bytes are written once more.

@@ -2,6 +2,11 @@ package platform
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,7 +38,23 @@ func identifyDevice(file File) (device uint64, overwritesInPlace bool) {
 	}) != nil {
 		return 0, false
 	}
-	return status.Dev, statistics.Type == unix.EXT4_SUPER_MAGIC || statistics.Type == unix.XFS_SUPER_MAGIC
+	// XFS is excluded, since a copy of a file by reflink turns its next overwrite into an allocation.
+	return status.Dev, statistics.Type == unix.EXT4_SUPER_MAGIC && !mayJournalData(opened, status.Dev)
+}
+
+// journalDataFlag is FS_JOURNAL_DATA_FL.
+const journalDataFlag = 0x4000
+
+// mayJournalData reports whether ext4 may write the data of file to its own log, which only a sync of that file commits.
+func mayJournalData(file directoryFile, device uint64) bool {
+	var flags uint32
+	flagsErr := file.control("ioctl", func(descriptor int) (err error) {
+		flags, err = unix.IoctlGetUint32(descriptor, unix.FS_IOC_GETFLAGS)
+		return err
+	})
+	devicePath, deviceErr := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(device), unix.Minor(device)))
+	options, optionsErr := os.ReadFile(filepath.Join("/proc/fs/ext4", filepath.Base(devicePath), "options"))
+	return errors.Join(flagsErr, deviceErr, optionsErr) != nil || flags&journalDataFlag != 0 || slices.Contains(strings.Fields(string(options)), "data=journal")
 }
 
 func (f directoryFile) WriteOut(synced File) error {
