@@ -16,3 +16,6 @@
   (`lost_segments_take_large_save.py`, `TestMissingJournalSegmentsAreReportedByPath`). That writes up to 1 MiB twice; the time was not measured.
   The first attempt left the payloads to the next sync of the log, and a scenario with a nearly full journal then refused a save. Now a write that finds no space frees them first.
 - **Still open too:** A save of at most 1 MiB has its only bytes in a segment, and is lost with it, with a report.
+- **Third fix:** The file `synced-end-of-journal` has the number of the last synced frame. A journal that ends earlier is reported as damaged, whatever its mirror has. A member removes the file before it becomes a standby.
+  `overwritten_journal_and_mirror_hide_loss.py`, which failed before, and `TestLossOfTheSameFramesFromSegmentAndMirrorIsReported` show it.
+- **Its cost:** One write of 12 bytes for each group commit, without a sync; the time was not measured. So a power loss can still hide such double damage to the last 30 s, and so can a takeover.

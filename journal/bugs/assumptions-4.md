@@ -5,3 +5,5 @@
 - **Fix:** The file `index-position` has the last applied position. An index below it is reported, and answers nothing until it has caught up. The file is not synced, so a power loss can leave a lower position.
 - **Test:** `TestIndexThatLostItsLastWritesServesNothingInAnOutage`.
 - **Cost:** One small write for each group of batches.
+- **Second fix:** The file is now synced after each group of batches. That is one more sync for each group, after it is visible, and before it on a pair; the time was not measured.
+  A power loss during that sync still hides the loss of that one group. Test: `TestIndexPositionSurvivesAPowerLoss`.

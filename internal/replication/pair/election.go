@@ -141,6 +141,8 @@ type facts struct {
 	// diskStall is for how long the primary's disk has been in a sync that the standby's has finished.
 	diskStall     time.Duration
 	hasSyncFailed bool
+	// hasDamagedSave says that the primary cannot read an unstored save, of which its standby has a copy.
+	hasDamagedSave bool
 	// isOutOfSpace says that the primary refuses clients until its disk has space.
 	isOutOfSpace bool
 	// isStopping follows actionStop and actionAbort. hasResigned says that no further sync will succeed, so the
@@ -251,7 +253,7 @@ func decideAsPrimary(f facts) action {
 	own := f.self.Copy
 	isStandbyRequired := own.Standing == standingCurrent
 	hasLostStandby := isStandbyRequired && f.synchronousSessionNumber != own.SessionNumber
-	isHandoverDue := f.peer.GetRequestsHandover() && f.self.UnprotectedReason == "" || isStandbyRequired && !hasLostStandby && isStandbyPreferred(f)
+	isHandoverDue := (f.peer.GetRequestsHandover() || f.hasDamagedSave) && f.self.UnprotectedReason == "" || isStandbyRequired && !hasLostStandby && isStandbyPreferred(f)
 	isDiskFaulty := f.hasSyncFailed || f.diskStall >= diskStallTimeout
 	switch {
 	case f.hasResigned:

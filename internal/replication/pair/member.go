@@ -21,6 +21,7 @@ import (
 	"sitefs/internal/replication/pair/pairpb"
 	"sitefs/internal/server/site"
 	"sitefs/internal/storage/continuity"
+	"sitefs/internal/storage/journal"
 	"sitefs/internal/storage/kv"
 	"sitefs/internal/storage/objectstore"
 )
@@ -100,6 +101,8 @@ type Member struct {
 	handoverRequestCount, forceRequestCount int
 	takeoverCount                           int64
 	termCount                               int
+	// damagedSaveIDs holds the saves for which this process has handed over.
+	damagedSaveIDs map[uint64]bool
 	// hasCopyMarker is the last result of continuity.HasCopyMarker.
 	hasCopyMarker bool
 	// areFilesMerged says that a primary has merged mergedRootFiles since this member's last term.
@@ -116,7 +119,7 @@ func Open(config Config) (_ *Member, err error) {
 		config: config, runtime: runtime, logger: config.Site.Logger, store: objectstore.WithPrefix(config.Site.Bucket, config.Site.Prefix),
 		processID: platform.NewID(runtime), startTime: runtime.Now(), role: RoleWaiting, stores: map[slot]kv.Store{},
 		factsChanged: platform.NewSignal(runtime), decided: platform.NewSignal(runtime), announcementChanged: platform.NewSignal(runtime),
-		stateLock: platform.NewSemaphore(runtime, 1),
+		stateLock: platform.NewSemaphore(runtime, 1), damagedSaveIDs: map[uint64]bool{},
 	}
 	if m.state, err = loadState(runtime, config.Disk); err == nil && m.state.DiskId == "" {
 		m.state.DiskId, err = m.chooseDiskID()
@@ -170,13 +173,14 @@ func (m *Member) Run(ctx context.Context) error {
 }
 
 func (m *Member) runElection(ctx context.Context) {
-	for leaveDeadline := time.Duration(0); ; {
+	for leaveDeadline, departureTime := time.Duration(0), time.Duration(0); ; {
 		changed := m.factsChanged.Next()
 		m.mu.Lock()
 		f := m.gatherFacts()
 		m.storeAccess.recordHealth(classifyStoreAccess(f), f.now)
 		next := decideAction(f)
 		finish := m.startAction(next, f)
+		hasPeerHeardDeparture := departureTime == 0 || f.peer == nil || f.peer.IsLeaving || m.peer.confirmedAt > departureTime
 		m.mu.Unlock()
 		if finish != nil {
 			m.fail(finish())
@@ -191,10 +195,13 @@ func (m *Member) runElection(ctx context.Context) {
 		m.decided.Broadcast()
 		if f.self.IsLeaving && f.self.Copy.Standing == standingStale {
 			m.leaveSession()
+			if departureTime == 0 { // The primary records a departed disk only from a heartbeat.
+				departureTime, hasPeerHeardDeparture = f.now, f.peer == nil
+			}
 		}
 		if isActive := Role(f.self.Role) == RolePrimary || Role(f.self.Role) == RoleRecovering; isActive || !f.self.IsLeaving {
 			leaveDeadline = m.getTime() + handoverTimeout
-		} else if (isHandoverComplete(f) || m.getTime() >= leaveDeadline) && m.leaveSession() {
+		} else if (isHandoverComplete(f) && hasPeerHeardDeparture || m.getTime() >= leaveDeadline) && m.leaveSession() {
 			return
 		}
 		platform.WaitTimeout(ctx, m.runtime, changed, heartbeatInterval)
@@ -288,7 +295,7 @@ func (m *Member) gatherFacts() facts {
 		f.claimID, f.hasClaimOutlastedPause = m.claim.history.getLast().Id, m.claim.isPeerSilent && m.runningSince > m.claim.startTime
 	}
 	if a := m.activity; a != nil {
-		f.isStopping = a.ctx.Err() != nil
+		f.isStopping, f.hasDamagedSave = a.ctx.Err() != nil, a.hasDamagedSave
 		f.hasResigned = a.isAborted || a.isClosed
 		f.synchronousSessionNumber = a.getSynchronousSessionNumber()
 		if f.synchronousSessionNumber != 0 {
@@ -427,6 +434,9 @@ func (m *Member) becomeStandby(l *link, offered history) (unused slot, err error
 		}
 	})
 	if err != nil {
+		return "", err
+	}
+	if err := journal.RemoveEndMarker(m.config.Disk); err != nil {
 		return "", err
 	}
 	return unused, m.changeCopy(func(c *pairpb.Copy) { c.Standing = standingStale })

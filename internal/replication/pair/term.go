@@ -50,6 +50,7 @@ type activity struct {
 	getFeedPosition                  func() uint64
 	endEpoch                         func()
 	isAborted, isAbandoned, isClosed bool
+	hasDamagedSave                   bool
 	sessionCount                     uint64
 	nextSessionTime                  time.Duration
 	sessionBackoff                   platform.Backoff
@@ -187,6 +188,7 @@ func (m *Member) startTerm(f facts) error {
 		return mayBeSuperseded(m.gatherFacts())
 	}
 	config.Membership.ReceiveState = func(ctx context.Context, merge site.MergeFunc) error { return m.receiveState(ctx, a, merge) }
+	config.Uploader.RequestIntactCopy = func(saveID uint64) bool { return m.requestIntactCopy(a, saveID) }
 	term := Term{ID: strconv.FormatUint(f.claimID, 16), Site: config, WaitUntilCurrent: func(ctx context.Context) error { return m.waitForLease(ctx, a) }}
 	hasPeerStopped := hasPeerStoppedServing(f)
 	isPeerUnmerged := func() bool { return !hasPeerStopped && m.getState().MayLackPeerState }
@@ -214,6 +216,19 @@ func (m *Member) startTerm(f facts) error {
 		return m.config.Serve(ctx, term)
 	})
 	return nil
+}
+
+// requestIntactCopy starts a handover to a standby that has its own copy of the damaged save saveID, and reports whether the
+// term ends. A member does that once for each save, since both copies may be damaged.
+func (m *Member) requestIntactCopy(a *activity, saveID uint64) (isEnding bool) {
+	m.update(func() {
+		hasStandby := m.activity == a && m.gatherFacts().canStandbyReplaceDisk()
+		if isEnding = hasStandby && (a.hasDamagedSave || !m.damagedSaveIDs[saveID]); isEnding {
+			m.logger.Error("a save is damaged on this disk, so the standby takes over with its copy", "save_id", saveID)
+			a.hasDamagedSave, m.damagedSaveIDs[saveID] = true, true
+		}
+	})
+	return isEnding || a.ctx.Err() != nil
 }
 
 func (m *Member) enableSessions(a *activity, opened *site.Site) error {

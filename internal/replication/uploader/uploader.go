@@ -37,6 +37,8 @@ type Config struct {
 	KeepDamagedEdit func(ctx context.Context, directoryID uint64, edit *record.Version) error
 	// IsUndoPending, if set, reports whether the undo of a tombstone only waits for disk space.
 	IsUndoPending func(tombstone *record.Version) bool
+	// RequestIntactCopy, if set, reports whether another gateway will take over a save whose local content is damaged.
+	RequestIntactCopy func(saveID uint64) bool
 	// IsNameHeld, if set, reports whether the pending changes of key must not be stored yet. It must not block.
 	IsNameHeld func(view *replica.View, key namespace.Key) bool
 	// MinCopiedBytes is the size from which having the sequencer copy stored content beats uploading

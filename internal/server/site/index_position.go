@@ -9,8 +9,8 @@ import (
 )
 
 // The index's store takes a damaged or missing write-ahead log for its end, and opens at an earlier position. So a
-// file outside of it has a framed record.Checkpoint with a position that was durable. It needs no sync, since an
-// older value is true as well.
+// file outside of it has a framed record.Checkpoint with a position that was durable. An older value is true as
+// well, but would hide such damage after a power loss.
 
 const (
 	positionFileName     = "index-position"
@@ -22,10 +22,11 @@ func recordIndexPosition(disk platform.Disk, position uint64) {
 	file, err := disk.Open(positionFileName)
 	if errors.Is(err, fs.ErrNotExist) {
 		file, err = disk.Create(positionFileName)
+		_ = disk.SyncDirectory(".")
 	}
 	if err == nil {
 		_, _ = file.WriteAt(record.Encode(&record.Checkpoint{Position: position}), 0)
-		_ = file.Close()
+		_ = errors.Join(file.Sync(), file.Close())
 	}
 }
 

@@ -114,6 +114,8 @@ type Journal struct {
 	flushMu        platform.Mutex
 	hasFlushFailed atomic.Bool
 	mirror         mirrorWriter
+	// endMarker is nil if it could not be opened.
+	endMarker platform.File
 
 	mu      platform.Mutex
 	records recordTable
@@ -302,7 +304,8 @@ func (j *Journal) ReadPayload(id ID, buffer []byte, offset int64) error {
 func (j *Journal) Damaged() []Damage { return j.damages }
 
 // DamagedSegments returns the paths of the segments that Open found damaged or missing. Their records
-// were restored from a mirror, without their payloads, unless the mirror is damaged too.
+// were restored from a mirror, without their payloads, unless the mirror is damaged too. If only the end marker shows a
+// loss, it returns the journal's directory.
 func (j *Journal) DamagedSegments() []string { return j.damagedSegments }
 
 // IsNew reports whether Open found no trace of an earlier journal.
@@ -339,6 +342,9 @@ func (j *Journal) Close() error {
 
 func (j *Journal) closeFiles() {
 	j.mirror.closeFile()
+	if j.endMarker != nil {
+		_ = j.endMarker.Close()
+	}
 	for _, opened := range slices.Concat(j.segments, j.spareSegments) {
 		_ = opened.file.Close() // Sync has reported write errors.
 	}

@@ -39,15 +39,15 @@ func (q *mirrorQueue) add(target *segment, number uint64, encoded []byte) {
 }
 
 // take removes the leading frames of one segment, up to lastNumber, and appends them to buffer.
-func (q *mirrorQueue) take(buffer []byte, lastNumber uint64) (source *segment, data []byte) {
+func (q *mirrorQueue) take(buffer []byte, lastNumber uint64) (source *segment, data []byte, takenNumber uint64) {
 	count, length := 0, 0
 	for ; count < len(q.frames) && q.frames[count].number <= lastNumber && q.frames[count].segment == q.frames[0].segment; count++ {
-		source = q.frames[count].segment
+		source, takenNumber = q.frames[count].segment, q.frames[count].number
 		length += q.frames[count].length
 	}
 	data = append(buffer, q.data[:length]...)
 	q.frames, q.data = slices.Delete(q.frames, 0, count), slices.Delete(q.data, 0, length)
-	return source, data
+	return source, data, takenNumber
 }
 
 // mirrorWriter appends to the mirror of one segment at a time.
@@ -126,11 +126,12 @@ func (j *Journal) syncMirrors(hasTailCopy bool) {
 	j.mu.Unlock()
 	for {
 		j.mu.Lock()
-		source, data := j.unmirrored.take(w.buffer[:0], lastNumber)
+		source, data, takenNumber := j.unmirrored.take(w.buffer[:0], lastNumber)
 		j.mu.Unlock()
 		if w.buffer = data; len(data) == 0 {
 			return
 		}
+		j.writeEndMarker(takenNumber)
 		if source != w.segment {
 			j.checkMirrorError(j.createMirror(source))
 		}

@@ -68,7 +68,18 @@ func (j *Journal) recoverState() error {
 			j.damagedSegments = append(j.damagedSegments, j.getPath(location.name))
 		}
 	}
+	if j.openEndMarker() > r.getLastFrameNumber() && !j.isNew && len(j.damagedSegments) == 0 {
+		j.damagedSegments = []string{j.config.Directory}
+	}
 	return r.resumeWriting(rewrittenIDs)
+}
+
+// getLastFrameNumber returns 0 if no frame is left.
+func (r *recovery) getLastFrameNumber() uint64 {
+	if len(r.frames) == 0 {
+		return 0
+	}
+	return r.frames[len(r.frames)-1].number
 }
 
 func (j *Journal) openSegments() error {
