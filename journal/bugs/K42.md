@@ -6,3 +6,4 @@
 - **Fix:** A background task allocates the next segment and the reserve. A segment that starts before that has ended goes without an allocation.
 - **Tests:** `TestStalledAllocationDelaysNoRecord`, and `feed/slow_segment_start_stalls_feed.py`.
 - **Limit:** A segment is still created or renamed under the lock, and the slow reads of the local state have no script.
+- **Expected failure:** `feed/slow_segment_rename_stalls_feed.py`. A segment is named after its first frame, so the rename cannot be done in advance without a change of format.

@@ -6,3 +6,4 @@
   Members announce that marker. A standby takes on its primary's, and drops its own once it is current with a primary that has none. A successor with the marker waits for the store.
 - **Limit:** A backup that df049876 wrote has no such identity.
 - **Tests:** `TestRestoredPairWaitsForTheStore` and `pairs/restored_pair_serves_old_version_in_outage.py`.
+- **Expected failure:** `pairs/block_images_serve_old_version_in_outage.py`, with the cause of [restore-1](restore-1.md).
