@@ -5,6 +5,6 @@
 - **Cause:** That dialect sends a client GUID of zero.
 - **Fix:** The GUID is then derived from the address.
 - **Test:** `test/regression/administration/zero_client_guid_joins_devices.py`.
-- **Cost and limits:** Two such devices of one user behind one address still count as one.
-- **Expected failure:** `test/regression/administration/zero_client_guid_joins_devices_at_one_address.py`.
-- **Notice:** Such devices count as two programs, so they get the notices of [K19](K19.md).
+- **Second fix:** A logon beside another session of that user and address gets another GUID. Test: `zero_client_guid_joins_devices_at_one_address.py`, which failed before.
+- **Cost:** Two connections of one computer are two devices, so a file that one loads and the other saves can get a needless copy.
+- **Remains:** A logon joins a session that has open files, because it may be that client's reconnect, whose unflushed writes would otherwise be split in two. Devices that are never connected together, or swap their order after a restart, are confused too. They count as two programs, and get the notices of [K19](K19.md).

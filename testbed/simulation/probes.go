@@ -34,6 +34,8 @@ func (s *simulation) runProbe() error {
 		probe = probeLostPut
 	case draw >= 3 && draw < 3+len(ruleProbes):
 		return s.runRuleProbe(ruleProbes[draw-3])
+	case draw >= 120 && s.handoffRetention > 0 && len(s.collectors) > 0:
+		return s.runRuleProbe(probeMarkedVersion)
 	default:
 		return nil
 	}

@@ -79,7 +79,7 @@ func (s *simulation) checkRetention(isVisible map[*content]bool) error {
 // needsMark reports whether a save that replaced c without building on it or copying it had to mark it, at
 // a name that has existed ever since.
 func (s *simulation) needsMark(c *content) bool {
-	return !c.mayLookCurrent && slices.Contains(sharedNames, c.name) && s.model.gapCounts[c.name] == 0
+	return !c.mayLookCurrent && (slices.Contains(sharedNames, c.name) || c.name == markedName) && s.model.gapCounts[c.name] == 0
 }
 
 // isInHistory reports whether the history of some name lists expected, and fails the run if it cannot be read there.

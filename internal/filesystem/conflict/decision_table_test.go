@@ -104,7 +104,7 @@ func getRequiredPatchProtection(e *Evidence, results *comparisonResults, lacksVe
 		return protectionAuxiliaryNotice
 	case e.Patch.HasRead && e.Patch.IsLocked && e.Patch.IsLocalVersion, e.Patch.UsesJournal, e.Patch.IsLocalVersion && results[CompareUpdatedRanges] == OriginNewer:
 		return protectionListedNotice
-	case lacksVersion && (unread == OriginOlder || unread == unaskedOrigin && written == OriginOlder && e.IsOtherVersionKnown && !e.Patch.FollowsPatch):
+	case (lacksVersion || results[CompareUnloadedRanges] == OriginOlder) && (unread == OriginOlder || unread == unaskedOrigin && written == OriginOlder && e.IsOtherVersionKnown && !e.Patch.FollowsPatch):
 		return protectionCopy
 	}
 	return protectionListedNotice
@@ -138,7 +138,8 @@ func TestEveryDecisionMeetsTheTable(t *testing.T) {
 				&e.Patch.HasRead, &e.Patch.OverwritesUnreadData, &e.Patch.OverwritesMostData}
 		}},
 		"transaction": {OperationSave, func(e *Evidence) []*bool {
-			return []*bool{&e.Patch.OverwritesData, &e.Patch.IsLocked, &e.Patch.UsesJournal, &e.Patch.IsIncrement, &e.Patch.IsLocalVersion, &e.Patch.HasRead}
+			return []*bool{&e.Patch.OverwritesData, &e.Patch.IsLocked, &e.Patch.UsesJournal, &e.Patch.IsIncrement, &e.Patch.IsLocalVersion, &e.Patch.HasRead,
+				&e.Patch.OverwritesUnloadedData}
 		}},
 		"programs": {OperationSave, func(e *Evidence) []*bool {
 			p := &e.Programs

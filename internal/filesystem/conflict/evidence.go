@@ -112,7 +112,7 @@ type RecordState int
 const (
 	// RecordNone means that the user has neither read nor saved the file.
 	RecordNone RecordState = iota
-	// RecordLost means that there is no record, but one may have been lost with a gateway's disk.
+	// RecordLost means that there is no record, but one has expired, or may have been lost with a gateway's disk.
 	RecordLost
 	// RecordOther means that the device has another version and has not loaded this one.
 	RecordOther
@@ -162,6 +162,8 @@ type PatchEvidence struct {
 	OverwritesData bool
 	// OverwritesUnreadData is set if the handle has not read all of that data before.
 	OverwritesUnreadData bool
+	// OverwritesUnloadedData is set if the device has loaded the version, but not all of that data.
+	OverwritesUnloadedData bool
 	// OverwritesMostData is set if it writes over half of the version, read or not.
 	OverwritesMostData bool
 	// IsLocked is set if the device has taken a byte-range lock, or writes under a rollback journal.
@@ -229,6 +231,8 @@ const (
 	// CompareUnreadRanges is CompareWrittenRanges for the bytes that the handle has not read. Beside another writer, it is about
 	// the version that the handle was opened on, because package openfile has judged the later ones.
 	CompareUnreadRanges
+	// CompareUnloadedRanges is CompareWrittenRanges for the bytes of PatchEvidence.OverwritesUnloadedData.
+	CompareUnloadedRanges
 	// CompareReadRanges gives OriginNewer if the application has read such a byte, and OriginOlder if it certainly has not.
 	CompareReadRanges
 	// CompareReadPages is CompareReadRanges with the reads by which a client's cache may have filled the pages of the patch.

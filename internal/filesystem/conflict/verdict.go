@@ -202,6 +202,10 @@ func decidePatch(evidence Evidence, compare Comparer) Decision {
 	if origin == OriginNewer {
 		return Decision{IsUnproven: evidence.HasSeveralOtherVersions}
 	}
+	// A load of the current version excuses only the bytes that it has covered.
+	if patch.OverwritesUnloadedData && compare(CompareUnloadedRanges) == OriginOlder {
+		return decideUnreadWrites(VerdictDiverged, patch, compare)
+	}
 	// The writes of a database build on the current version, but a lock or a read excuses only the bytes that were read.
 	if compare(CompareReadRanges) == OriginNewer || patch.IsLocked {
 		return decideUnreadWrites(verdict, evidence.Patch, compare)

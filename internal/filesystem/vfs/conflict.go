@@ -47,7 +47,7 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	}
 	version, err := write()
 	t.onCommit(func() { v.counters.saves.Add(1) })
-	if err != nil || namespace.IsDisposable(save.key.Name, version) {
+	if err != nil || t.IsDisposable(save.key, version) {
 		return &snapshot{version: version}, err
 	}
 	var visitID int64

@@ -64,7 +64,7 @@ func (t *transaction) compareSave(check *saveCheck, kind conflict.Comparison) (c
 	case conflict.CompareSaveOrDefer:
 		return t.compareOrDefer(check, request)
 	case conflict.CompareWrittenRanges, conflict.CompareUnreadRanges, conflict.CompareReadRanges, conflict.CompareReadPages,
-		conflict.CompareUpdatedRanges:
+		conflict.CompareUpdatedRanges, conflict.CompareUnloadedRanges:
 		return t.comparePatch(check, kind)
 	case conflict.CompareEqualToLoadedCopy:
 		if err := t.volume.selectLoadedCopies(t.View, check.key, check.client, request); err != nil {

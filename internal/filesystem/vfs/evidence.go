@@ -248,7 +248,7 @@ func (v *Volume) lookUpSnapshot(view *replica.View, key namespace.Key) (*snapsho
 // judgeReplacement completes the evidence of check, which has a replaced version and the record about it, and sets its Decision.
 func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 	v, version, evidence := t.volume, check.replaced.version, &check.evidence
-	evidence.Name = conflict.ClassifyName(check.key.Name, version)
+	evidence.Name = t.ClassifyName(check.key, version)
 	evidence.IsJudgedAgain, evidence.CopiesAmbiguous = check.isProvisional, v.copiesAmbiguous(t.View, check.key)
 	evidence.IsOtherSpelling = v.replacesOtherSpelling(check)
 	if evidence.BaseEvidence, err = t.describeBase(check); err != nil {
@@ -310,6 +310,9 @@ func (t *transaction) describeBase(check *saveCheck) (conflict.BaseEvidence, err
 		return evidence, nil
 	}
 	mayBeLost, err := v.mayLackRecordSinceRestart(t.View, check.replaced)
+	if !mayBeLost && err == nil {
+		mayBeLost, err = hasExpiredLoad(t.View, check.key, check.client.User, check.replaced.version)
+	}
 	if mayBeLost {
 		evidence.Record = conflict.RecordLost
 	}

@@ -117,6 +117,7 @@ func (h *fileHandle) endPartialRead() (wasPartialReader bool) {
 // recordPartialRead runs when the handle closes. Until then its record asks for half of the next
 // version, so a read of the whole file costs one write.
 func (h *fileHandle) recordPartialRead() {
+	h.recordUnloadedRanges()
 	h.node.mu.Lock()
 	wasPartialReader, saveID, readBytes := h.endPartialRead(), h.reads.saveID, h.reads.ranges.countBytes()
 	h.node.mu.Unlock()
@@ -218,7 +219,7 @@ func (t *transaction) recordOpenedName(h *fileHandle, source *snapshot, readByte
 
 func (h *fileHandle) planRead(view *replica.View, key namespace.Key, source *snapshot, readBytes int64) (readPlan, error) {
 	plan := readPlan{key: key, nextCheckBytes: math.MaxInt64}
-	if namespace.IsDisposable(key.Name, source.version) {
+	if view.IsDisposable(key, source.version) {
 		return plan, nil
 	}
 	found, err := h.volume.findRecord(view, key, h.client, source)
@@ -263,7 +264,7 @@ func (h *fileHandle) planRepeatedRead(plan *readPlan, found deviceRecord, source
 	if plan.needsSync || plan.isLargestRead || plan.bindsLock || needsRenewal {
 		loaded := proto.CloneOf(found.Record)
 		if plan.isLargestRead {
-			loaded.PartialBytes = 0
+			loaded.PartialBytes, loaded.UnloadedRanges = 0, nil
 		}
 		loaded.SaveId = source.version.SaveId
 		loaded.DataId = source.version.DataId
@@ -291,7 +292,7 @@ func (h *fileHandle) planRepeatedLoad(plan *readPlan, own *record.LoadRecord, so
 	if plan.loaded == nil {
 		plan.loaded, plan.countsLoad = proto.CloneOf(own), true
 	}
-	plan.loaded.IsLoadedTwice, plan.loaded.ReaderId = own.ReaderId != 0, readerID
+	plan.loaded.IsLoadedTwice, plan.loaded.ReaderId, plan.loaded.UnloadedRanges = own.ReaderId != 0, readerID, nil
 }
 
 func (h *fileHandle) getReaderID() uint64 {

@@ -292,9 +292,9 @@ func locateRecord(view *replica.View, key namespace.Key, client Client, loaded *
 		loaded = proto.CloneOf(loaded)
 		loaded.Layers, loaded.HasLayers, loaded.Series = nil, false, nil
 	}
-	if loaded.Predecessor != nil {
+	if loaded.Predecessor != nil || loaded.UnloadedRanges != nil {
 		loaded = proto.CloneOf(loaded)
-		loaded.Predecessor = nil
+		loaded.Predecessor, loaded.UnloadedRanges = nil, nil
 	}
 	return &record.LocatedLoadRecord{
 		DirectoryId: key.DirectoryID, PathHash: listPathHashes(view, key.DirectoryID)[0], Name: key.Name, ClientGuid: client.GUID[:], Record: loaded,

@@ -55,6 +55,10 @@ func (t *transaction) keepUnrebasedPatch(check *saveCheck) error {
 	}
 	version := proto.CloneOf(check.incoming)
 	version.Content, version.SaveId = content, platform.NewID(t.volume.config.Runtime)
+	key := comparisonKey{savedID: check.incoming.SaveId, newerID: check.replaced.version.SaveId, kind: conflict.CompareEqualToCurrent, isRebase: true}
+	if origin, err := t.getOrigin(&comparison{key: key, saved: getData(version), newer: getData(check.incoming)}); err != nil || origin == conflict.OriginNewer {
+		return err // The patch has covered every change, so the name has this document.
+	}
 	if check.origins[conflict.CompareReadPages] == conflict.OriginOlder { // The program may have no such document.
 		detail := fmt.Sprintf("a partial write met a newer version; the gateway keeps the loaded version with that write, %d bytes, for recovery", namespace.DataSize(version))
 		t.addCutOffSave(&record.Draft{Id: version.SaveId, DirectoryId: check.key.DirectoryID, Version: version}, version.User, detail)

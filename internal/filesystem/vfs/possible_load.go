@@ -35,7 +35,7 @@ func (h *fileHandle) RecordPossibleLoad() {
 
 func (h *fileHandle) planPossibleLoad(view *replica.View, source *snapshot) (plan readPlan, err error) {
 	v, key := h.volume, h.node.getKey(view)
-	if namespace.IsDisposable(key.Name, source.version) {
+	if view.IsDisposable(key, source.version) {
 		return plan, nil
 	}
 	found, err := v.findRecord(view, key, h.client, source)

@@ -154,9 +154,9 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 	// A save with any other evidence for or against it has no review.
 	client := decodeClient(review.Client)
 	evidence := conflict.Evidence{BaseEvidence: found.describeBase(review.Replaced), IsOwnSave: v.isOwnLocalSave(review.Replaced, client, found.Record)}
-	evidence.Name = conflict.ClassifyName(review.Replaced.Name, review.Replaced)
 	_ = v.read(func(view *replica.View) error { // The callback returns no error.
-		evidence.CopiesAmbiguous = v.copiesAmbiguous(view, namespace.NewKey(review.DirectoryId, review.Replaced.Name))
+		key := namespace.NewKey(review.DirectoryId, review.Replaced.Name)
+		evidence.Name, evidence.CopiesAmbiguous = view.ClassifyName(key, review.Replaced), v.copiesAmbiguous(view, key)
 		return nil
 	})
 	if review.IsLockCurrent {

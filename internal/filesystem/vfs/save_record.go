@@ -25,7 +25,7 @@ func (t *transaction) recordSave(check *saveCheck, version *record.Version, visi
 			saved.RebasedSaveId = check.draft.Version.SaveId
 		} else if verdict := check.classifyUnwrittenData(); verdict != conflict.VerdictCurrent {
 			saved = keepEvidence(saved, check.found, verdict)
-			saved.Layers = check.listNextLayers(version)
+			saved.Layers, saved.UnloadedRanges = check.listNextLayers(version), check.encodeNextUnloadedRanges()
 			if len(check.series.GetRanges()) <= 2*maxRecordedRangeCount { // More are the pages of a database, and no save.
 				saved.Series = check.series
 			}

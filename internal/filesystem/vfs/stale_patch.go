@@ -76,8 +76,9 @@ func (t *transaction) describeWrites(check *saveCheck) (err error) {
 		IsBesideWriter:     draft.FirstBase != nil && !t.volume.haveSameData(draft.FirstBase, check.getOriginal()),
 		OverwritesMostData: coversMostData(written, check.replaced.version), HasRead: len(draft.ReadRanges) > 0,
 		UsesJournal: draft.UsesJournal, IsIncrement: len(written) > 0 && written[0].start == check.getView().getSize(),
-		OverwritesUnreadData: len(listUnreadRanges(draft).clip(size)) > 0,
-		IsLocalVersion:       t.volume.isLocalVersion(check.found, cmp.Or(draft.FirstBase, check.getOriginal())),
+		OverwritesUnloadedData: len(check.listUnloadedWrites()) > 0,
+		OverwritesUnreadData:   len(listUnreadRanges(draft).clip(size)) > 0,
+		IsLocalVersion:         t.volume.isLocalVersion(check.found, cmp.Or(draft.FirstBase, check.getOriginal())),
 	}
 	return nil
 }
@@ -192,9 +193,12 @@ func (t *transaction) comparePatch(check *saveCheck, kind conflict.Comparison) (
 	current, saved := getData(check.replaced.version), getData(check.incoming)
 	written, read := decodeRanges(check.draft.OverwrittenRanges), decodeRanges(check.draft.ReadRanges)
 	request := &comparison{key: comparisonKey{savedID: check.incoming.SaveId, newerID: check.replaced.version.SaveId, kind: kind}}
-	if kind == conflict.CompareWrittenRanges || kind == conflict.CompareUnreadRanges {
-		if kind == conflict.CompareUnreadRanges {
+	if kind == conflict.CompareWrittenRanges || kind == conflict.CompareUnreadRanges || kind == conflict.CompareUnloadedRanges {
+		switch kind {
+		case conflict.CompareUnreadRanges:
 			written = listUnreadRanges(check.draft)
+		case conflict.CompareUnloadedRanges:
+			written = check.listUnloadedWrites()
 		}
 		if check.evidence.Handle == conflict.HandleShared || kind == conflict.CompareUnreadRanges && check.evidence.Patch.IsBesideWriter {
 			return t.compareWithOpened(request.key, check.found, check.draft.FirstBase, saved, written)

@@ -42,6 +42,7 @@ const (
 	// Package pin reads 'p'.
 
 	directoryChangeTable = 'D' // Directory ID: DirectoryChange.
+	expiredLoadTable     = 'E' // Directory ID, folded name, user: LoadRecord with only the time and the version.
 	suspendedTable       = 'W' // Directory ID, folded name, user, then save ID: SaveReview that waits for an import of load records.
 	temporaryTable       = 'T' // Parent ID, folded name, user, then client GUID: TemporaryDirectory.
 )
@@ -199,7 +200,7 @@ func matchesClient(identity *record.ClientIdentity, client Client) bool {
 
 // moveDirectoryRecords re-keys the records of a directory that was merged into another.
 func (t *transaction) moveDirectoryRecords(oldID, newID uint64) error {
-	for _, table := range []byte{loadTable, lockTable, nameTable, temporaryTable} {
+	for _, table := range []byte{loadTable, expiredLoadTable, lockTable, nameTable, temporaryTable} {
 		prefix := makeLocalKey(table, oldID)
 		err := t.ScanLocal(prefix, func(key, value []byte) bool {
 			t.PutLocal(append(makeLocalKey(table, newID), key[len(prefix):]...), value)
@@ -231,6 +232,7 @@ func (v *Volume) expireRecords(ctx context.Context) error {
 		}
 		for _, err := range []error{
 			expireTable[record.LoadRecord](ctx, v, loadTable, 0),
+			expireTable[record.LoadRecord](ctx, v, expiredLoadTable, expiredLoadLifetime),
 			expireTable[record.HeldLock](ctx, v, lockTable, 0),
 			expireTable[record.NameState](ctx, v, nameTable, 0),
 			expireTable[record.PathDirectories](ctx, v, pathTable, refreshInterval), // Its time trails those of the load records.
@@ -278,17 +280,21 @@ func expireTable[T any, P interface {
 	for next := []byte{table}; next != nil && ctx.Err() == nil; {
 		start, visitedCount := next, 0
 		next = nil
-		err := v.update(func(t *transaction) error {
-			return t.ScanLocalRange(start, end, func(key, value []byte) bool {
+		err := v.update(func(t *transaction) (keepErr error) {
+			err := t.ScanLocalRange(start, end, func(key, value []byte) bool {
 				if visitedCount++; visitedCount > expiryPageSize {
 					next = slices.Clone(key)
 					return false
 				}
 				if message, err := decodeRecord[T, P](key, value); err == nil && v.isExpired(message.GetTime()+int64(extraLifetime)) {
+					if loaded, isLoadRecord := any(message).(*record.LoadRecord); isLoadRecord && table == loadTable {
+						keepErr = t.keepExpiredLoad(key, loaded)
+					}
 					t.PutLocal(key, nil)
 				}
-				return true
+				return keepErr == nil
 			})
+			return errors.Join(err, keepErr)
 		})
 		if err != nil {
 			return err

@@ -167,7 +167,7 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 	if head.IsTombstone || mayWin && isLocalPreferred {
 		winningSide, winner, loser = merge.Local, local, head
 	}
-	evidence := conflict.Evidence{Operation: conflict.OperationCollision, Name: conflict.ClassifyName(local.Name, loser)}
+	evidence := conflict.Evidence{Operation: conflict.OperationCollision, Name: r.ClassifyName(namespace.NewKey(entry.DirectoryId, local.Name), loser)}
 	if savestep.GetRenameSource(entry.DirectoryId, loser).DirectoryID == entry.DirectoryId {
 		isBackup, isRedundant, err := classifyBackup(r, entry.DirectoryId, loser, winner, winningSide == merge.Remote)
 		// An application uses its backup name at each save. A name that neither site has used twice may be a user's archive.

@@ -18,6 +18,9 @@ type session struct {
 	server *Server
 	id     uint64
 	user   security.SID
+	// address is the client's host, and deviceGUID the result of selectDeviceGUID.
+	address    string
+	deviceGUID [16]byte
 	// origin is the negotiation of the connection that created the session.
 	origin *negotiation
 	// signer is the first channel's, and also authenticates the binding of further channels.

@@ -2,7 +2,6 @@ package smb
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -186,15 +185,11 @@ func (x *exchange) createSession(setup *sessionSetup, result *auth.Result) wire.
 		return wire.StatusInsufficientResources
 	}
 	transactSize, transferSize := negotiated.getPayloadLimits()
-	deviceGUID := negotiated.clientGUID
-	if deviceGUID == [16]byte{} { // SMB 2.0.2 sends none, so only the address tells devices apart.
-		hash := sha256.Sum256([]byte(c.address))
-		deviceGUID = [16]byte(hash[:])
-	}
+	created.address, created.deviceGUID = c.address, c.selectDeviceGUID(created.user)
 	created.files = c.server.files.NewSession(files.Identity{
 		Connection: created, SessionID: created.id, PreviousSessionID: wire.Uint64(body, 16), Dialect: negotiated.dialect, Memory: created.memory.Account,
 		OffersPOSIX:     negotiated.offersPOSIX,
-		Client:          vfs.Client{GUID: deviceGUID, User: result.Token.Name, Address: c.address},
+		Client:          vfs.Client{GUID: created.deviceGUID, User: result.Token.Name, Address: c.address},
 		MaxTransactSize: transactSize, MaxReadSize: transferSize, MaxWriteSize: transferSize,
 	})
 	if status := created.addConnection(c, created.signer); status != wire.StatusSuccess {

@@ -104,8 +104,11 @@ type LoadRecord struct {
 	ReplacedAt *FileName `protobuf:"bytes,112,opt,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
 	// The device may also be editing a version that content, previous and scanned_data_id do not name.
 	HasUnlistedVersion bool `protobuf:"varint,120,opt,name=has_unlisted_version,json=hasUnlistedVersion,proto3" json:"has_unlisted_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With previous: the start and end offsets of the data that the device's only load of the version has left out. Empty if
+	// there is none or it is unknown. It stays in this office.
+	UnloadedRanges []int64 `protobuf:"varint,170,rep,packed,name=unloaded_ranges,json=unloadedRanges,proto3" json:"unloaded_ranges,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LoadRecord) Reset() {
@@ -423,6 +426,13 @@ func (x *LoadRecord) GetHasUnlistedVersion() bool {
 		return x.HasUnlistedVersion
 	}
 	return false
+}
+
+func (x *LoadRecord) GetUnloadedRanges() []int64 {
+	if x != nil {
+		return x.UnloadedRanges
+	}
+	return nil
 }
 
 // ViewLayer holds ranges in which a device has the bytes of content, and not those that it has loaded.
@@ -1031,7 +1041,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xb7\r\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xe1\r\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -1080,7 +1090,8 @@ const file_load_proto_rawDesc = "" +
 	"\x0frespelled_names\x18o \x01(\x06R\x0erespelledNames\x128\n" +
 	"\vreplaced_at\x18p \x01(\v2\x17.sitefs.record.FileNameR\n" +
 	"replacedAt\x120\n" +
-	"\x14has_unlisted_version\x18x \x01(\bR\x12hasUnlistedVersionJ\x04\b\x03\x10\x04\"\x83\x02\n" +
+	"\x14has_unlisted_version\x18x \x01(\bR\x12hasUnlistedVersion\x12(\n" +
+	"\x0funloaded_ranges\x18\xaa\x01 \x03(\x03R\x0eunloadedRangesJ\x04\b\x03\x10\x04\"\x83\x02\n" +
 	"\tViewLayer\x120\n" +
 	"\acontent\x18\x01 \x01(\v2\x16.sitefs.record.ContentR\acontent\x12\x1b\n" +
 	"\tdata_size\x18\x02 \x01(\x03R\bdataSize\x12\x16\n" +

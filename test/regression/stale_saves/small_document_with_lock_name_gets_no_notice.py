@@ -5,7 +5,7 @@ Both edits must have a name, or else a notice and a version in history. --contro
 """
 from conflict_harness import IS_CONTROL, check, make_content, require, run_scenario, wait_until
 
-PATH = "project/doors.dat" if IS_CONTROL else "project/doors.lck"
+PATH = "project/doors.dat" if IS_CONTROL else "project/doors.dwl"
 FILE_SIZE = 1000
 
 

@@ -25,7 +25,8 @@ var errWritesDiscarded = errors.New("the client's earlier writes to the file wer
 type writerKey [24]byte
 
 func computeWriterKey(client vfs.Client, path string) writerKey {
-	hash := sha256.Sum256([]byte(string(client.GUID[:]) + client.User + "\x00" + names.Fold(path)))
+	guid := getStableGUID(client)
+	hash := sha256.Sum256([]byte(string(guid[:]) + client.User + "\x00" + names.Fold(path)))
 	return writerKey(hash[:])
 }
 
