@@ -104,7 +104,7 @@ func getRequiredPatchProtection(e *Evidence, results *comparisonResults, lacksVe
 		return protectionAuxiliaryNotice
 	case e.Patch.HasRead && e.Patch.IsLocked && e.Patch.IsLocalVersion, e.Patch.UsesJournal, e.Patch.IsLocalVersion && results[CompareUpdatedRanges] == OriginNewer:
 		return protectionListedNotice
-	case (lacksVersion || results[CompareUnloadedRanges] == OriginOlder) && (unread == OriginOlder || unread == unaskedOrigin && written == OriginOlder && e.IsOtherVersionKnown && !e.Patch.FollowsPatch):
+	case results[CompareUnloadedRanges] == OriginOlder, lacksVersion && (unread == OriginOlder || unread == unaskedOrigin && written == OriginOlder && e.IsOtherVersionKnown && !e.Patch.FollowsPatch):
 		return protectionCopy
 	}
 	return protectionListedNotice

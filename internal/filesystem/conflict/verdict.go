@@ -204,7 +204,7 @@ func decidePatch(evidence Evidence, compare Comparer) Decision {
 	}
 	// A load of the current version excuses only the bytes that it has covered.
 	if patch.OverwritesUnloadedData && compare(CompareUnloadedRanges) == OriginOlder {
-		return decideUnreadWrites(VerdictDiverged, patch, compare)
+		return decideUnreadChange(patch, compare)
 	}
 	// The writes of a database build on the current version, but a lock or a read excuses only the bytes that were read.
 	if compare(CompareReadRanges) == OriginNewer || patch.IsLocked {
@@ -247,6 +247,13 @@ func decideUnreadWrites(verdict Verdict, patch PatchEvidence, compare Comparer) 
 		return Decision{IsUnproven: true}
 	case origin != OriginOlder || verdict != VerdictDiverged:
 		return markReplaced
+	}
+	return decideUnreadChange(patch, compare)
+}
+
+// decideUnreadChange judges a patch that overwrites a change which its device has certainly not read.
+func decideUnreadChange(patch PatchEvidence, compare Comparer) Decision {
+	switch {
 	// Locks order the writers of one office, whose database reads its header and then reuses free pages unread.
 	case patch.IsLocked && patch.HasRead && patch.IsLocalVersion:
 		return markReplaced
