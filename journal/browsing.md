@@ -21,6 +21,8 @@ Streams from before format version 4 are not copied, since that would make a ver
 
 ## The offline attribute
 
+It was in df049876, and [was removed](bugs/journal-22.md).
+
 | Client | What its documentation or source says |
 |---|---|
 | Windows | Explorer reads an offline file only for an explicit action, and makes no thumbnail (The Old New Thing, 3 May 2017; Samba's `vfs_offline` manual) |

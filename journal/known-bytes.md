@@ -57,6 +57,8 @@ The push probably arrives after the outcome there; that was not established. An 
 
 ## Server-side copies
 
+This was in df049876, and [was removed](bugs/journal-23.md).
+
 The same check replaces the download, 64 MiB ahead, because clients copy 1 MiB at a time. If it fails, the source is read as before, which fails for damage.
 The new file is uncached, like its source. A copy onto an existing or temporary name still downloads, since [an outage must not make a saved file unreadable](bugs/clients2-9.md).
 A copy to an ordinary new name that is then renamed over a cached file is no longer covered by that, as a rename of any uncached file is not.

@@ -13,3 +13,11 @@
 - **Wrong guess:** That the creation time is enough. An unrelated file that is renamed to the name inherits it too, so a renamed version does not count.
 - **Left:** Those 10 ways still fail if the new file is renamed afterwards. An unrelated file that is created at the name within 15 s counts as the original, and so may one that inherited the time by a rename and was then edited.
 - **Tests of the regression,** which both failed before: `TestResolutionReplacesAnOriginalThatASaveHasCreatedAgain` and `TestPinStaysWithAFileThatIsRenamedAsideAndCreatedAgain`.
+
+## Another user's file at the name
+
+- **Cause:** any file that was created at a name within 15 s inherited its creation time, as on NTFS.
+- **Fix:** only a file of the user who removed the former one does.
+- **Cost:** a difference from NTFS, in another user's creation time.
+- **Test:** `administration/keep_copy_replaces_file_created_at_once.py`, which failed before.
+- **What remains:** the same user's unrelated file within 15 s sends the requests of a save, and counts as one. The saves that are followed by a rename were not run again.

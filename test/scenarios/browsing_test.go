@@ -142,7 +142,7 @@ func TestSmallStreamsAreReadWithoutTheStore(t *testing.T) {
 	})
 }
 
-func TestOnlyListingsShowUncachedFilesAsOffline(t *testing.T) {
+func TestUncachedFilesAreNotOffline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, true)
 		for _, sizeBytes := range []int64{1000, 900 << 10, 3 << 20} {
@@ -154,7 +154,7 @@ func TestOnlyListingsShowUncachedFilesAsOffline(t *testing.T) {
 				return fscc.GetAttributes(&children[0])&fscc.AttributeOffline != 0
 			}
 			require.False(t, isOffline(c.gateways[0].getClient("ana")))
-			require.True(t, isOffline(ben))
+			require.False(t, isOffline(ben), "a copy job may skip offline files")
 			info, err := ben.volume.Stat(ben.identity, files[0].name)
 			require.NoError(t, err)
 			require.Zero(t, (fscc.GetAttributes(&info)|fscc.SettableAttributes)&fscc.AttributeOffline)

@@ -47,16 +47,16 @@ func (g *gateway) copyOnServer(sourceName, targetName string) error {
 	})
 }
 
-func TestServerSideCopyDownloadsOnlyForASave(t *testing.T) {
-	for targetName, isSave := range map[string]bool{"copy": false, "save.tmp": true, "existing": true} {
+func TestServerSideCopyIsCached(t *testing.T) {
+	for _, targetName := range []string{"copy", "save.tmp", "existing"} {
 		synctest.Test(t, func(t *testing.T) {
 			data := generateRandomBytes(1, 3*mebibyte)
 			c, g := startClusterWithOriginal(t, data)
 			c.runScript("B write existing v1")
 			require.NoError(t, g.copyOnServer("original", targetName))
 			c.waitUntilConverged()
-			require.Equal(t, isSave, g.site.Cache.Statistics().FetchedBytes > int64(len(data)/100), targetName)
-			if !isSave {
+			require.GreaterOrEqual(t, g.site.Cache.Statistics().FetchedBytes, int64(len(data)), targetName)
+			if targetName == "copy" {
 				c.gateways[2].assertBytes(targetName, data)
 			}
 		})

@@ -122,7 +122,6 @@ func (s *simulation) checkFinalState() error {
 			if info.IsDirectory { // Each site derives these from what it has seen. The digest covers the stored times.
 				info.WriteTime, info.AccessTime, info.ChangeTime = 0, 0, 0
 			}
-			info.IsOffline = false // It describes the site's cache.
 			tree[name] = info
 		}
 		if expected == nil {

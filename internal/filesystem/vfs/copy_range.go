@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/record"
 )
@@ -51,13 +50,9 @@ func (h *fileHandle) copyFromContent(ctx context.Context, content *record.Conten
 	})
 }
 
-// verifyCopySource checks a range of content before it is copied. The copy may replace a version, now or by a rename, and
-// that must not give way to data that is damaged in the store. A save downloads the range too, so that an outage cannot
-// make its file unreadable. A new file is as uncached as its source.
+// verifyCopySource downloads a range of content before it is copied. The copy may replace a version, now or by a rename, and
+// that must neither give way to data that is damaged in the store nor become unreadable in an outage.
 func (h *fileHandle) verifyCopySource(ctx context.Context, content *record.Content, offset, length int64) error {
-	if isNewFile := h.wasCreated && !namespace.IsTemporary(h.openedKey.Name); isNewFile && h.checkInStore(ctx, content, offset, length) {
-		return nil
-	}
 	buffer := make([]byte, min(length, verificationBufferBytes))
 	for end := offset + length; offset < end; offset += int64(len(buffer)) {
 		if _, err := h.volume.config.Cache.ReadAt(ctx, content, buffer[:min(int64(len(buffer)), end-offset)], offset); err != nil {
@@ -65,19 +60,6 @@ func (h *fileHandle) verifyCopySource(ctx context.Context, content *record.Conte
 		}
 	}
 	return nil
-}
-
-// checkInStore reports whether a relay has found a range of content intact.
-func (h *fileHandle) checkInStore(ctx context.Context, content *record.Content, offset, length int64) bool {
-	h.node.mu.Lock()
-	last := h.checkedSource
-	h.node.mu.Unlock()
-	contents := h.volume.config.Cache
-	checked, isIntact := contents.CheckUncached(ctx, contents.ResolveAlias(content), offset, offset+length, last)
-	h.node.mu.Lock()
-	defer h.node.mu.Unlock()
-	h.checkedSource = checked
-	return isIntact
 }
 
 // retainUnmodifiedContent returns the content that the handle reads, or nil if that may differ from its version.

@@ -251,10 +251,6 @@ func (h *directoryHandle) List(afterName string, limit int) (children []Info, er
 		}
 		return h.volume.describeFallbacks(view, id, children)
 	})
-	for index := range children {
-		child := &children[index]
-		child.IsOffline, child.listedContent = child.Size > 0 && h.volume.config.Cache.IsOffline(child.listedContent), nil
-	}
 	return children, err
 }
 
@@ -267,7 +263,6 @@ func (v *Volume) listChildren(view *replica.View, client Client, directoryID uin
 	children := make([]Info, len(shownNodes))
 	for index, shown := range shownNodes {
 		children[index], _ = describeShown(shown)
-		children[index].listedContent = shown.Version.GetContent()
 	}
 	for _, file := range v.listOpenChildren(directoryID) {
 		if file.key.Name <= afterName || len(file.listDirtyBranches()) == 0 {

@@ -70,8 +70,6 @@ type fileHandle struct {
 	// cacheWriter is the other handle through which the client cache last wrote while this one was open for
 	// writing. Linux sends a descriptor's writes through any handle of the file.
 	cacheWriter *fileHandle
-	// checkedSource is what a relay last checked for a server-side copy into the handle.
-	checkedSource cache.CheckedRange
 	// lostWriteErr is set once changes that were answered through the handle have been discarded.
 	lostWriteErr error
 	// recoveryID names the handle in the journal. It is 0 until that is needed, as for sessions and branches.

@@ -26,7 +26,7 @@ var stateFields = map[string]statefields.Fields{
 	"vfs.fileHandle": {
 		Recorded: "client openedKey stream session pinned joinedSaveID cacheKey canWrite hasWritten keepWriteTime followsAllWrites " +
 			"repeatsTruncation hasLocked hasOwnChanges cacheWriter recoveryID reads",
-		Derived:  "volume node reader openTime mayRead pattern opened branch isClosed hasAdvancedCache checkedSource record appended",
+		Derived:  "volume node reader openTime mayRead pattern opened branch isClosed hasAdvancedCache record appended",
 		Refusing: "isInvalidated lostWriteErr",
 		// The file server records wasCreated. The others serve the open or its first reads.
 		Reset: "wasCreated isExchangedRemoteFile spelling beforeRename partialRead",

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"sitefs/internal/storage/cache"
-	"sitefs/internal/storage/record"
 )
 
 // Errors that a file server maps to protocol status codes. Any other error is an I/O failure.
@@ -271,10 +270,6 @@ type Info struct {
 	Streams            []StreamInfo
 	// Fallback is set if Size and WriteTime are those of a cached version that opens get in place of the current one.
 	Fallback *FallbackInfo
-	// IsOffline is set if reading the file probably needs the store. Only the List of a live directory sets it.
-	IsOffline bool
-	// listedContent is what List derives IsOffline from, after it has released the view.
-	listedContent *record.Content
 }
 
 // FallbackInfo describes such a version. A file server calls Info.RemoveFallback for a client that may not read it.

@@ -64,7 +64,7 @@ func (r *userRequest) listConflicts() (*conflictLists, error) {
 	}
 	lists := &conflictLists{}
 	for _, item := range records {
-		if isRenamed := item.Report != nil && item.Path != item.ReportedPath; isRenamed && !(r.mayReadName(item.Path) && r.mayDiscoverReport(item)) {
+		if isRenamed := item.Report != nil && item.Path != item.ReportedPath; isRenamed && (!r.mayReadName(item.Path) || !r.mayDiscoverReport(item)) {
 			item.Path = item.ReportedPath
 		}
 		switch {

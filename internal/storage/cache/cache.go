@@ -72,7 +72,7 @@ type Config struct {
 	// OnStoredDamage receives stored content whose read failed with IsStoredDamage. It must not block, and may be nil.
 	OnStoredDamage func(*record.Content, error)
 	Logger         *slog.Logger
-	// Checker may be nil. Saves then take no chunks from other files, and copies read their sources.
+	// Checker may be nil. Saves then take no chunks from other files.
 	Checker ContentChecker
 	// Observer, which may be nil, is told of changes to the cached content.
 	Observer slab.Observer
@@ -170,7 +170,6 @@ type Cache struct {
 	throttleTime atomic.Pointer[time.Time]
 
 	readHistory readHistory
-	online      onlineSet
 	sources     sourceIndex
 
 	hitBytes, missBytes, fetchedBytes, uploadedBytes, reusedBytes atomic.Int64

@@ -18,10 +18,10 @@ import (
 // bucket, so that they cross no office's link.
 
 const (
-	// maxCheckedBytes bounds one request, and checkAheadBytes is the least that a copy checks with one.
-	maxCheckedBytes, checkAheadBytes = 128 << 20, 64 << 20
-	checkTimeout                     = 20 * time.Second
-	parallelCheckCount               = 2
+	// maxCheckedBytes bounds one request.
+	maxCheckedBytes    = 128 << 20
+	checkTimeout       = 20 * time.Second
+	parallelCheckCount = 2
 	// A check makes up to parallelCheckReadCount reads of about checkReadBytes at once.
 	checkReadBytes, parallelCheckReadCount = 2 << 20, 8
 )
@@ -56,27 +56,6 @@ func (c *Cache) checkRanges(ctx context.Context, stored *record.Content, ranges 
 		defer cancel()
 		return c.config.Checker.CheckContent(ctx, checks[index])
 	})
-}
-
-// CheckedRange is the result of the last check for one copy. Its zero value has none.
-type CheckedRange struct {
-	content    *record.Content
-	start, end int64
-	isIntact   bool
-}
-
-// CheckUncached reports whether the bytes [start, end) of content, of which some are not cached, are intact in the
-// bucket. Otherwise only a read can tell. A check covers the following bytes too, and the next call takes checked as last.
-func (c *Cache) CheckUncached(ctx context.Context, content *record.Content, start, end int64, last CheckedRange) (checked CheckedRange, isIntact bool) {
-	if haveSameLocation(last.content, content) && last.start <= start && end <= last.end {
-		return last, last.isIntact
-	}
-	if content.LocalId != 0 || content.Location == nil || !c.canCheckContent() || c.CountPrefetchBytes(content, start, end) == 0 {
-		return last, false
-	}
-	checked = CheckedRange{content: content, start: start, end: min(max(end, start+checkAheadBytes), content.Size)}
-	checked.isIntact = c.checkRanges(ctx, content, []*record.ByteRange{{Start: start, End: checked.end}}, nil) == nil
-	return checked, checked.isIntact
 }
 
 // hashLayout returns a digest of where the chunks of manifest are stored.

@@ -18,19 +18,3 @@ func TestPrefetchedManifestSavesOneRequest(t *testing.T) {
 	site.assertContent(content, expected)
 	require.EqualValues(t, 1, store.getCount.Load())
 }
-
-func TestEvictedContentIsOfflineAgain(t *testing.T) {
-	const maxCacheBytes, fileBytes = 100_000, 20_000
-	store := newTestStore()
-	writer, site := newTestSite(t, store, Config{}), newTestSite(t, store, Config{MaxCacheBytes: maxCacheBytes})
-	content := writer.publish(makeData(0, fileBytes))
-	require.NoError(t, site.Prefetch(t.Context(), content, 0, 0))
-	require.True(t, site.IsOffline(content), "a manifest is no content")
-	require.NoError(t, site.Prefetch(t.Context(), content, 0, fileBytes))
-	require.False(t, site.IsOffline(content))
-	for seed := range uint64(2 * maxCacheBytes / fileBytes) {
-		require.NoError(t, site.Fetch(t.Context(), writer.publish(makeData(1+seed, fileBytes))))
-		site.maintain()
-	}
-	require.True(t, site.IsOffline(content))
-}

@@ -141,26 +141,6 @@ func TestPacksOfASourceAreHeldBeforeTheirCheck(t *testing.T) {
 	require.Empty(t, site.ListHolds())
 }
 
-func TestCopySourceIsCheckedWithoutADownload(t *testing.T) {
-	for _, fault := range []string{"none", "collected version", "missing pack", "damaged pack"} {
-		t.Run(fault, func(t *testing.T) {
-			author, checker, stored := newSiteWithSource(t, makeData(1, 30_000))
-			if fault != "none" {
-				sourceFaults[fault](author, stored)
-			}
-			site := newTestSite(t, author.store, Config{Checker: checker})
-			var checked CheckedRange
-			for offset := int64(0); offset < stored.Size; offset += 3000 {
-				var isIntact bool
-				checked, isIntact = site.CheckUncached(t.Context(), stored, offset, offset+3000, checked)
-				require.Equal(t, fault == "none", isIntact)
-			}
-			require.Equal(t, 1, checker.checkCount)
-			require.Zero(t, site.Statistics().FetchedBytes)
-		})
-	}
-}
-
 func TestContentCheckRefusesInvalidRanges(t *testing.T) {
 	_, checker, stored := newSiteWithSource(t, makeData(1, 30_000))
 	for _, part := range []*record.ByteRange{{Start: -1, End: 1}, {Start: 5, End: 5}, {End: stored.Size + 1}} {

@@ -246,7 +246,7 @@ func (s *Server) removeFile(o *open, work closeWork) error {
 		return ignoreNotFound(err)
 	}
 	if isWholeFile {
-		s.tunnel.recordRemoval(path, &info)
+		s.tunnel.recordRemoval(work.deleter.User, path, &info)
 		s.watchers.publish(change{action: actionRemoved, filter: getNameFilter(info.IsDirectory), path: path})
 	} else {
 		s.watchers.publish(change{action: actionRemovedStream, filter: filterStreamName, path: path + ":" + work.streamName})

@@ -436,7 +436,7 @@ func (c *creation) buildMetadataChange(isOverwrite bool) (*vfs.MetadataChange, w
 	if isOverwrite {
 		attributes := c.attributes&fscc.SettableAttributes | fscc.AttributeArchive
 		change.Attributes = &attributes
-	} else if creationTime, ok := c.server.tunnel.take(c.path); ok && !c.info.IsDirectory {
+	} else if creationTime, ok := c.server.tunnel.take(c.client.User, c.path); ok && !c.info.IsDirectory {
 		change.CreationTime = &creationTime
 	}
 	if len(c.extendedAttributes) > 0 || len(c.info.ExtendedAttributes) > 0 {

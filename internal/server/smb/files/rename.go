@@ -167,7 +167,7 @@ func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplac
 	s.clearFlushedWrites(o, flushedSequence)
 	s.forgetLostWrites(o.client, newPath)
 	s.nodes.recordRemoval(o.node)
-	s.tunnel.recordRemoval(oldPath, &info)
+	s.tunnel.recordRemoval(o.client.User, oldPath, &info)
 	newPath = o.handle.Path() // Watchers are found by the stored names.
 	if replaced != nil {
 		s.watchers.publish(change{action: actionRemoved, filter: filterFileName, path: newPath})

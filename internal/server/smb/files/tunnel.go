@@ -15,7 +15,8 @@ const (
 )
 
 // tunnelCache gives a file the creation time of the file that had its name moments ago, as NTFS does for
-// applications that save by replacing the file. It keeps two generations of at most tunnelCapacity names.
+// applications that save by replacing the file. Another user's file does not get it, since merge.IsRecreated
+// would take that for a save of the same document. It keeps two generations of at most tunnelCapacity names.
 type tunnelCache struct {
 	runtime           platform.Runtime
 	mu                sync.Mutex
@@ -23,12 +24,13 @@ type tunnelCache struct {
 }
 
 type tunnelEntry struct {
+	user         string
 	creationTime int64
 	removedAt    time.Time
 }
 
-// recordRemoval records that the file info no longer has the name path.
-func (c *tunnelCache) recordRemoval(path string, info *vfs.Info) {
+// recordRemoval records that user has taken the name path from the file info.
+func (c *tunnelCache) recordRemoval(user, path string, info *vfs.Info) {
 	if info.IsDirectory {
 		return
 	}
@@ -38,11 +40,11 @@ func (c *tunnelCache) recordRemoval(path string, info *vfs.Info) {
 	if c.current == nil || len(c.current) >= tunnelCapacity {
 		c.previous, c.current = c.current, map[string]tunnelEntry{}
 	}
-	c.current[key] = tunnelEntry{info.CreationTime, c.runtime.Now()}
+	c.current[key] = tunnelEntry{user, info.CreationTime, c.runtime.Now()}
 }
 
-// take returns and forgets the creation time for a new file at path.
-func (c *tunnelCache) take(path string) (int64, bool) {
+// take returns and forgets the creation time for a new file of user at path.
+func (c *tunnelCache) take(user, path string) (int64, bool) {
 	key := names.Fold(path)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -52,5 +54,5 @@ func (c *tunnelCache) take(path string) (int64, bool) {
 	}
 	delete(c.current, key)
 	delete(c.previous, key)
-	return entry.creationTime, ok && c.runtime.Now().Sub(entry.removedAt) < tunnelTimeout
+	return entry.creationTime, ok && entry.user == user && c.runtime.Now().Sub(entry.removedAt) < tunnelTimeout
 }

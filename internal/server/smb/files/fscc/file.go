@@ -20,7 +20,7 @@ const (
 	AttributeNotIndexed = 0x2000
 	AttributeEncrypted  = 0x4000
 
-	// SettableAttributes can be changed by CREATE and FileBasicInformation. AttributeOffline cannot, since a copy would store it.
+	// SettableAttributes can be changed by CREATE and FileBasicInformation. AttributeOffline cannot, since copy jobs skip such files.
 	SettableAttributes = AttributeReadOnly | AttributeHidden | AttributeSystem | AttributeArchive |
 		AttributeTemporary | AttributeNotIndexed
 )
@@ -34,8 +34,6 @@ func GetAttributes(info *vfs.Info) uint32 {
 	switch {
 	case info.IsDirectory:
 		return attributes | AttributeDirectory
-	case info.IsOffline:
-		return attributes | AttributeOffline
 	case attributes == 0:
 		return AttributeNormal
 	}
