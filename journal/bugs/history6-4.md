@@ -7,4 +7,6 @@
   A restart begins a new series, since two members could otherwise continue the same one; the draft and its change list the earlier series (`earlier_series_ids`).
 - **Cost:** Optional fields in the journal, and none in the bucket. Two unrelated versions of a name look related with a probability of 2^-40.
 - **Remains:** The draft is visible until the primary returns. A rollback that df049876 has accepted has no such record, and still gives way.
+- **Second fix:** The tombstone of a file that is deleted with its draft now lists that draft's series, so the published state does not bring the file back. It costs an optional field in the journal.
+  `TestPublishedDraftGivesWayToTheDeleteOfItsWriter` failed without it. A new file that never had a version leaves no tombstone, and still returns.
 - **Tests:** `TestPublishedDraftGivesWayToItsSuccessor`, `TestPublishedDraftGivesWayToTheRollbackOfAReclaimedHandle`, `pairs/split_replaces_completed_save_by_its_first_flush.py`, `pairs/split_undoes_locked_rollback.py`.

@@ -158,3 +158,22 @@ func TestOldDiskDoesNotPublishADraftThatWasRolledBackAfterARemoteChange(t *testi
 		}
 	}
 }
+
+func TestPublishedDraftGivesWayToTheDeleteOfItsWriter(t *testing.T) {
+	for _, update := range []string{"wait 1s", "A write-at h 4 cd; A flush h"} {
+		for _, outcome := range []struct{ meanwhile, afterDelete, tree string }{
+			{"sync", "A close h", ""},
+			{"sync", "A close h; A write f new", "f=new"},
+			{"B read f; wait 1m; B write f later", "A close h", "f=later"},
+		} {
+			t.Run(fmt.Sprint(update, outcome), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					c := startCluster(t, true)
+					c.runScript(hiddenFlushScript + "; A partition; wait 1s; " + update + "; A delete f; " + outcome.afterDelete)
+					publishFromBackup(c, outcome.meanwhile)
+					c.runScript("tree => " + outcome.tree)
+				})
+			})
+		}
+	}
+}

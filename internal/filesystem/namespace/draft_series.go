@@ -55,6 +55,11 @@ func ReplacesDraftData(later, earlier *record.Version, earlierSeriesIDs ...uint6
 	return GetDataID(later) != GetDataID(earlier) && isAtOrAfterState(unmergedSaveID, GetDataID(earlier), earlierSeriesIDs)
 }
 
+// HasDraftData reports whether version has the data of a state up to one of lastSaveIDs in its series. version may be nil.
+func HasDraftData(version *record.Version, lastSaveIDs []uint64) bool {
+	return IsLive(version) && version.ConflictOf == "" && isAtOrAfterState(0, GetDataID(version), lastSaveIDs)
+}
+
 // isAtOrAfterState reports whether the state with laterID and earlierSeriesIDs is that with earlierID, or has replaced it.
 func isAtOrAfterState(laterID, earlierID uint64, earlierSeriesIDs []uint64) bool {
 	isAtOrAfterEarlier := func(saveID uint64) bool {

@@ -317,6 +317,11 @@ func (t *transaction) removeFile(h *fileHandle) (needsSync bool, err error) {
 		if err := t.finishDelete(h.client, key, shown, file.hasRemoteStreamWrite.Load()); err != nil {
 			return false, err
 		}
+		for _, b := range file.listDirtyBranches() {
+			if draft, _ := b.getDraft(); draft != nil {
+				t.RecordDiscardedDraft(key, draft)
+			}
+		}
 		if err := t.recordRecentDelete(h.client, key, shown.Version); err != nil {
 			return false, err
 		}

@@ -33,7 +33,7 @@ func FindSharedDraftData(queue []*record.Change, stored *record.Version) uint64 
 	for _, change := range queue {
 		switch file := change.GetFile(); {
 		case file.IsMetadataOnly || file.IsConflictCopy:
-		case namespace.ReplacesDraftData(file.Version, stored, file.EarlierSeriesIds...):
+		case namespace.ReplacesDraftData(file.Version, stored, file.EarlierSeriesIds...), file.Version.IsTombstone && namespace.HasDraftData(stored, file.EarlierSeriesIds):
 			return namespace.GetDataID(stored)
 		case namespace.ReplacesDraftData(stored, file.Version):
 			return namespace.GetDataID(file.Version)
@@ -53,6 +53,15 @@ func (t *Transaction) RecordDraftOrigin(version *record.Version, draft *record.D
 	for _, change := range t.changes {
 		if file := change.GetFile(); file != nil && file.Version == version {
 			file.IsRecoveredDraft, file.EarlierSeriesIds = isRecovered, draft.EarlierSeriesIds
+		}
+	}
+}
+
+// RecordDiscardedDraft records in the staged tombstone of key that its client has deleted the file together with draft.
+func (t *Transaction) RecordDiscardedDraft(key namespace.Key, draft *record.Draft) {
+	for _, change := range t.changes {
+		if file := change.GetFile(); file != nil && file.Version.IsTombstone && GetKey(file) == key {
+			file.EarlierSeriesIds = slices.Concat(file.EarlierSeriesIds, draft.EarlierSeriesIds, []uint64{draft.Version.SaveId})
 		}
 	}
 }
