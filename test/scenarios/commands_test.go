@@ -204,6 +204,8 @@ func (g *gateway) runFileCommand(user client, command string, arguments []string
 		return "", err
 	case "delete":
 		return "", user.remove(name)
+	case "delete-tree":
+		return "", user.removeTree(name)
 	case "rename":
 		return "", user.rename(name, arguments[1])
 	case "mkdir":

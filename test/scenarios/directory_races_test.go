@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -71,16 +72,19 @@ func (r *directoryRace) writeTree(user client, root string, members packageMembe
 }
 
 func (r *directoryRace) removeTree(user client, root string) {
-	children, err := user.list(root)
-	require.NoError(r.t, err)
+	require.NoError(r.t, user.removeTree(root))
+}
+
+func (c client) removeTree(root string) error {
+	children, err := c.list(root)
 	for _, child := range children {
 		if name := path.Join(root, child.Name); child.IsDirectory {
-			r.removeTree(user, name)
+			err = errors.Join(err, c.removeTree(name))
 		} else {
-			require.NoError(r.t, user.remove(name))
+			err = errors.Join(err, c.remove(name))
 		}
 	}
-	require.NoError(r.t, user.remove(root))
+	return errors.Join(err, c.remove(root))
 }
 
 // savePackage replaces the whole package as applications do.

@@ -52,11 +52,16 @@ func (a applier) applyDirectoryOperation(operation *record.DirectoryOperation) {
 		if directory.Id != RootID && a.AddOperationID(operation.OperationId) && !directory.IsRemoved && !a.HasChildren(directory.Id) {
 			directory.IsRemoved, directory.RemovalTime, directory.RemovedBy = true, operation.Time, operation.User
 			a.PutDirectory(directory)
+			a.reportRemovedStreams(directory, operation.Streams, operation.Time)
 		}
 	case record.DirectoryOperation_KIND_SET_METADATA:
 		a.reportRacingStreams(directory, operation)
+		earlierStreams := directory.Streams
 		previous := directory.Metadata
 		directory, isExact := ChangeDirectoryMetadata(directory, operation, a.GetFormatVersion())
+		if directory.IsRemoved {
+			a.reportRemovedStreams(directory, earlierStreams, operation.Time)
+		}
 		if !isExact {
 			a.reportAccessConflict(directory.ParentId, directory.Name, a.site, operation.User, directory.Metadata)
 		}

@@ -48,3 +48,18 @@ func (a applier) reportRacingStreams(directory *record.Directory, operation *rec
 		}
 	}
 }
+
+// reportRemovedStreams keeps the writes to the streams of the removed directory that are not among seen.
+func (a applier) reportRemovedStreams(directory *record.Directory, seen []*record.InlineStream, reportTime int64) {
+	for _, stream := range directory.Streams {
+		known := FindInlineStream(seen, stream.Name)
+		isSeen := known != nil && known.WriteStamp == stream.WriteStamp
+		if isSeen || len(stream.Data) == 0 || merge.IsSystemStream(FoldName(stream.Name)) || a.GetFormatVersion() < FormatVersion5 {
+			continue
+		}
+		report := NewStreamReport(directory, stream, directory.RemovedBy)
+		report.Site, report.Time = a.site, reportTime
+		report.Detail = fmt.Sprintf("this directory was deleted while another site wrote its named stream %+q, which held %+q", stream.Name, stream.Data)
+		a.PutReport(report.Id, report)
+	}
+}

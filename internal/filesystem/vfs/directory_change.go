@@ -433,8 +433,14 @@ func hasDescriptor(directory *record.Directory) bool {
 // deletes. isInKeptTree caches the directories of one batch of events.
 func (v *Volume) checkBackupArrival(event replica.Event, isInKeptTree map[uint64]bool) {
 	version, directoryID := event.Version, event.Key.DirectoryID
-	if !namespace.IsLive(version) || version.Site == v.config.Replica.Site() || v.haveSameData(version, event.OldVersion) {
+	if !namespace.IsLive(version) || version.Site == v.config.Replica.Site() {
 		return
+	}
+	kind := replacesEarlier
+	if v.haveSameData(version, event.OldVersion) {
+		if kind = replacesStream; !hasWrittenUserStream(event.OldVersion, version) {
+			return
+		}
 	}
 	if _, isKnown := isInKeptTree[directoryID]; !isKnown {
 		v.config.Replica.PreloadAncestors(directoryID)
@@ -467,7 +473,7 @@ func (v *Volume) checkBackupArrival(event replica.Event, isInKeptTree map[uint64
 		// So only a save that was meant for the former path, of a file that a package still has, gets one.
 		isPackageMember := member != nil && path.Ext(change.FormerName) != ""
 		mayBeDeliberate := !isPackageMember || t.IsSavedAfterMove(version.SaveId, backup) || time.Duration(version.SaveTime-change.MoveTime) > maxReplacementDelay
-		return t.applyInSuccessor(decideCollision(carried, mayBeDeliberate), found, replacement{client: decodeClient(change.Client), directoryID: directoryID, version: carried})
+		return t.applyInSuccessor(decideCollision(carried, mayBeDeliberate), found, replacement{client: decodeClient(change.Client), directoryID: directoryID, version: carried, kind: kind})
 	})
 }
 

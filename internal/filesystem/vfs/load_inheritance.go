@@ -114,7 +114,7 @@ func (v *Volume) applyFormerPathRecord(view *replica.View, key namespace.Key, cl
 // findFormerPathRecord returns the record of the other file for applyFormerPathRecord, or nil.
 func (v *Volume) findFormerPathRecord(view *replica.View, key namespace.Key, client Client, own *record.LoadRecord, version *record.Version) (*record.LoadRecord, error) {
 	pathHash := listPathHashes(view, key.DirectoryID)[0]
-	if own.PathHash == 0 || own.PathHash == pathHash {
+	if own.PathHash == 0 || pathHash == 0 || own.PathHash == pathHash { // A removed directory has no path.
 		return nil, nil
 	}
 	directories, err := getSharedRecord[record.PathDirectories](v, view, makeLocalKey(pathTable, pathHash))

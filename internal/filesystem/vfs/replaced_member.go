@@ -31,7 +31,9 @@ func makeDevicePathKey(pathHash uint64, client Client) []byte {
 // listPathKeys returns the keys in pathTable of pathHashes for all devices and for that of client.
 func listPathKeys(pathHashes []uint64, client Client) (localKeys [][]byte) {
 	for _, hash := range pathHashes {
-		localKeys = append(localKeys, makeLocalKey(pathTable, hash), makeDevicePathKey(hash, client))
+		if hash != 0 { // That of every removed directory.
+			localKeys = append(localKeys, makeLocalKey(pathTable, hash), makeDevicePathKey(hash, client))
+		}
 	}
 	return localKeys
 }
@@ -94,6 +96,24 @@ func (v *Volume) hasUsedEarlierDirectory(view *replica.View, client Client, dire
 		}
 	}
 	return false, nil
+}
+
+// hasUsedAsMember reports whether the device's records in directoryID count for the tree that found has replaced. They do not if
+// that directory has been moved there, and the device has used it only under another path.
+func (v *Volume) hasUsedAsMember(view *replica.View, client Client, directoryID uint64, found *successor) (bool, error) {
+	wasMoved := false
+	for id, depth := directoryID, 1; depth < len(found.names); depth++ {
+		directory, err := view.GetRemovedDirectory(id)
+		if err != nil {
+			return false, err
+		}
+		wasMoved, id = wasMoved || directory.LastMoveId != 0, directory.ParentId
+	}
+	if !wasMoved {
+		return true, nil
+	}
+	ids, err := v.listDeviceDirectories(view, listPathHashes(view, found.parentID, found.names...), client)
+	return slices.Contains(ids, directoryID), err
 }
 
 // hasOnlyEarlierRecords reports whether the device has used files in directoryIDs, but none since saveTime. It reads at most
@@ -294,20 +314,39 @@ func (t *transaction) judgeMember(deleted replacedMember) error {
 	v, client, found, version := t.volume, deleted.client, deleted.successor, namespace.GetLastLive(deleted.shown.Version)
 	member, memberErr := found.lookUpMember(t.View, version.Name)
 	state, err := getNameState(t.View, deleted.key)
-	if err = errors.Join(err, memberErr); err != nil || v.haveSameData(member, version) {
+	if err = errors.Join(err, memberErr); err != nil {
 		return err
+	}
+	isKept, dropsStream := v.haveSameData(member, version), version.DataId != 0 && hasWrittenUserStream(cmp.Or(member, &record.Version{}), version)
+	if dropsStream = dropsStream && (version.User != client.User || version.Site != v.config.Replica.Site()); isKept && !dropsStream {
+		return nil
 	}
 	check := saveCheck{overwrite: overwrite{client: client, key: namespace.NewKey(found.id, version.Name), incoming: member}, replaced: v.newSnapshot(state, deleted.shown)}
 	candidates, err := v.listPathCandidates(t.View, deleted.key, listPathHashes(t.View, found.parentID, found.names...), client, version)
-	if err == nil { // The record of the save itself says nothing about what it has replaced.
-		candidates = slices.DeleteFunc(candidates, func(c conflict.Candidate) bool { return member != nil && c.Record.SaveId == member.SaveId })
+	if err == nil { // The records of the save itself, and of later ones, say nothing about what it has replaced.
+		candidates = slices.DeleteFunc(candidates, func(c conflict.Candidate) bool {
+			return member != nil && c.Record.SaveId == member.SaveId || !c.NamesCurrentVersion && c.Record.SaveTime > version.SaveTime
+		})
 		check.found, err = v.selectRecord(t.View, candidates, client, check.replaced)
 	}
 	// An application may read a conflict copy with the other files, and does not save it.
 	isDroppedCopy := version.ConflictOf != "" && !deleted.mayBeDeliberate
-	isKnown := check.found.state.HasVersion() || check.found.hasMovedAside(version) || isWrittenBy(version, client) && version.ConflictOf == ""
-	if err != nil || isKnown && !isDroppedCopy {
+	isKnown := check.found.state.HasVersion() || check.found.hasMovedAside(version) || isWrittenBy(version, client) && version.ConflictOf == "" && member != nil
+	if err == nil && isKnown && member == nil {
+		isKnown, err = v.hasUsedAsMember(t.View, client, deleted.key.DirectoryID, found)
+	}
+	if err != nil {
 		return err
+	}
+	if isKept || isKnown && !isDroppedCopy {
+		if !dropsStream || check.found.Record == nil || check.found.Record.SaveId == version.SaveId {
+			return nil
+		}
+		carried, err := t.prepareCarriedVersion(deleted.key.DirectoryID, version) // Its stream was written after the device's load.
+		if err = errors.Join(err, t.RequireScope(found.id)); err != nil {
+			return err
+		}
+		return t.applyInSuccessor(decideCollision(carried, deleted.mayBeDeliberate), found, replacement{client, deleted.key.DirectoryID, carried, replacesStream})
 	}
 	isEarlierUsed, useErr := v.hasUsedEarlierDirectory(t.View, client, deleted.key.DirectoryID, found)
 	if isPackage := path.Ext(found.names[len(found.names)-1]) != ""; isPackage && deleted.isComplete && !isEarlierUsed && useErr == nil {

@@ -93,6 +93,9 @@ func (t *Transaction) RemoveDirectory(id uint64, user string) error {
 		return true
 	})
 	operation := &record.DirectoryOperation{Kind: record.DirectoryOperation_KIND_REMOVE, DirectoryId: directory.Id, User: user}
+	for _, stream := range directory.Streams {
+		operation.Streams = append(operation.Streams, &record.InlineStream{Name: stream.Name, WriteStamp: stream.WriteStamp})
+	}
 	t.stageOperation(operation, prerequisiteIDs...)
 	// History needs the directory to outlast its files, although another site's clock may have dated those.
 	if lastChangeTime > operation.Time && lastChangeTime < operation.Time+int64(maxClockSkew) {
