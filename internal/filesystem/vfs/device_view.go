@@ -162,33 +162,52 @@ func (t *transaction) rebaseWrites(check *saveCheck, view deviceView) (*record.C
 	if len(written) > 0 {
 		size = max(size, written[len(written)-1].end)
 	}
+	patch := patchedView{view, saved, written, size}
 	request := &comparison{key: comparisonKey{savedID: check.incoming.SaveId, newerID: check.replaced.version.SaveId, isRebase: true}}
-	request.evaluate = func(ctx context.Context) (result comparisonResult) {
-		contents := t.volume.config.Cache
-		rebased := contents.NewWorkingCopy(saved.content)
-		defer rebased.Close()
-		err := rebased.MoveTail(ctx, saved.size, size) // The named streams follow the data.
-		view.visitSources(written.listGaps(0, size), func(source contentPrefix, r byteRange) {
-			if !source.isKnown() || !contents.IsCached(source.content) {
-				err = ErrUnavailable
-				return
-			}
-			end := min(r.end, max(source.size, r.start))
-			if r.start < end {
-				err = errors.Join(err, rebased.CopyFrom(ctx, contents.ResolveAlias(source.content), r.start, r.start, end-r.start))
-			}
-			if end < r.end {
-				err = errors.Join(err, rebased.ZeroRange(ctx, end, r.end-end))
-			}
-		})
-		if err == nil {
-			result.content, err = rebased.Seal(ctx)
-		}
+	request.evaluate = func(ctx context.Context) comparisonResult {
+		content, err := t.volume.sealPatchedView(ctx, patch)
 		if err != nil {
 			t.volume.config.Logger.Warn("cannot apply a stale partial write to the loaded version", "name", check.key.Name, "error", err)
 		}
-		return result
+		return comparisonResult{content: content}
 	}
 	_, err := t.getOrigin(request)
-	return t.comparisons[request.key].content, err
+	content := t.comparisons[request.key].content
+	if content == nil && err == nil {
+		t.scheduleLateRebase(check, patch)
+	}
+	return content, err
+}
+
+// patchedView is size bytes of view, with the ranges written and the named streams from saved.
+type patchedView struct {
+	view    deviceView
+	saved   contentPrefix
+	written rangeSet
+	size    int64
+}
+
+// sealPatchedView returns retained content. It fails with ErrUnavailable unless the view is cached.
+func (v *Volume) sealPatchedView(ctx context.Context, patch patchedView) (*record.Content, error) {
+	contents := v.config.Cache
+	rebased := contents.NewWorkingCopy(patch.saved.content)
+	defer rebased.Close()
+	err := rebased.MoveTail(ctx, patch.saved.size, patch.size) // The named streams follow the data.
+	patch.view.visitSources(patch.written.listGaps(0, patch.size), func(source contentPrefix, r byteRange) {
+		if !source.isKnown() || !contents.IsCached(source.content) {
+			err = ErrUnavailable
+			return
+		}
+		end := min(r.end, max(source.size, r.start))
+		if r.start < end {
+			err = errors.Join(err, rebased.CopyFrom(ctx, contents.ResolveAlias(source.content), r.start, r.start, end-r.start))
+		}
+		if end < r.end {
+			err = errors.Join(err, rebased.ZeroRange(ctx, end, r.end-end))
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return rebased.Seal(ctx)
 }

@@ -1,0 +1,87 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/platform"
+	"sitefs/internal/storage/record"
+)
+
+// A save never waits for the bucket. So if the version that a stale editor has loaded is not cached, its partial write goes
+// on top of the current one, and its own document becomes a conflict copy once that version has been fetched.
+
+// lateRebaseFetchTimeout bounds each fetch of a source of the view.
+const lateRebaseFetchTimeout = 10 * time.Minute
+
+// lateRebase makes patch the content of kept.version, and a conflict copy of key.
+type lateRebase struct {
+	patch    patchedView
+	kept     replacement
+	key      namespace.Key
+	replaced *record.Version
+}
+
+// scheduleLateRebase follows a failure to seal patch, which is the save of check.
+func (t *transaction) scheduleLateRebase(check *saveCheck, patch patchedView) {
+	v, version := t.volume, proto.CloneOf(check.incoming)
+	version.SaveId, version.Site = platform.NewID(v.config.Runtime), v.config.Replica.Site()
+	task := lateRebase{patch: patch, key: check.key, replaced: check.replaced.version, kept: replacement{client: check.client, version: version, kind: replacesState}}
+	t.onCommit(func() {
+		v.config.Cache.Retain(patch.saved.content)
+		v.background.Go(func() error {
+			defer v.config.Cache.Release(patch.saved.content)
+			err := v.runLateRebase(v.lifetime, task)
+			for backoff := (platform.Backoff{Minimum: time.Second, Maximum: 10 * time.Second}); err != nil && (errors.Is(err, ErrDiskFull) || !v.config.IsStoreReachable()); {
+				if err = backoff.Sleep(v.lifetime, v.config.Runtime); err != nil {
+					break
+				}
+				err = v.runLateRebase(v.lifetime, task)
+			}
+			if err != nil {
+				v.config.Logger.Warn("cannot keep the document of a stale partial write", "name", version.Name, "error", err)
+			}
+			return nil
+		})
+	})
+}
+
+func (v *Volume) runLateRebase(ctx context.Context, task lateRebase) (err error) {
+	if !v.config.IsStoreReachable() {
+		return ErrUnavailable
+	}
+	patch := task.patch
+	if patch.view.loaded.content = v.config.Cache.ResolveAlias(patch.view.loaded.content); len(v.config.Cache.GetHash(patch.view.loaded.content)) > 0 {
+		patch.view.loaded, err = v.locateOlder(ctx, task.key, patch.view.loaded, task.replaced)
+	}
+	patch.view.visitSources(patch.written.listGaps(0, patch.size), func(source contentPrefix, _ byteRange) {
+		if err == nil && source.isKnown() && !v.config.Cache.IsCached(source.content) {
+			err = v.fetchWithin(ctx, source.content, lateRebaseFetchTimeout)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	content, err := v.sealPatchedView(ctx, patch)
+	if err != nil {
+		return err
+	}
+	defer v.config.Cache.Release(content)
+	kept := task.kept
+	kept.version = proto.CloneOf(kept.version)
+	kept.version.Content = content
+	err = v.update(func(t *transaction) (err error) {
+		if kept.directoryID, err = t.findLiveSuccessor(task.key.DirectoryID); err != nil {
+			return err
+		}
+		return t.keepUnmerged(kept)
+	})
+	if err != nil {
+		return err
+	}
+	return v.sync(ctx)
+}
