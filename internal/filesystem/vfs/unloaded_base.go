@@ -40,14 +40,14 @@ func (s *session) recordUnloadedBase(start, end int64) {
 		return
 	}
 	knowsBase := evidence.hasLoadedFirstBase || s.stream.name == "" && isWrittenBy(base, s.client)
-	if !knowsBase && evidence.hasLocked && !evidence.usesJournal && s.stream.name == "" {
-		for _, r := range evidence.read.listGaps(start, min(end, namespace.DataSize(base))) {
-			evidence.excusedWrites.add(r.start, r.end)
-		}
-	}
 	position, _ := findVersionSegment(base, s.stream.name) // An absent stream is empty.
 	if end = min(end, position.size); start >= end {
 		return
+	}
+	if !knowsBase && evidence.hasLocked && !evidence.usesJournal {
+		for _, r := range evidence.read.listGaps(start, end) {
+			evidence.excusedWrites.add(r.start, r.end)
+		}
 	}
 	if s.stream.unloadedBases == nil {
 		s.stream.unloadedBases = map[cache.Writer]unloadedBase{}
@@ -186,16 +186,16 @@ func (t *transaction) judgeCarriedSave(s *session, base unloadedBase) (isCopied 
 }
 
 // hasRewrittenFirstBase reports whether excusedWrites are a whole save, which no lock excuses.
-func (e *sessionEvidence) hasRewrittenFirstBase() bool {
-	size := namespace.DataSize(e.firstBase)
-	return !conflict.KeepsOtherBytes(size-e.excusedWrites.countBytes(), size)
+func (s *session) hasRewrittenFirstBase() bool {
+	position, _ := findVersionSegment(s.evidence.firstBase, s.stream.name) // It has the excused bytes.
+	return !conflict.KeepsOtherBytes(position.size-s.evidence.excusedWrites.countBytes(), position.size)
 }
 
 // recordExcusedBase follows the flush c. It needs node.mu.
 func (c *commit) recordExcusedBase() {
 	if evidence := &c.session.evidence; len(evidence.excusedWrites) > 0 {
-		isReplaced := evidence.isFirstBaseExcused || c.author.volume.haveSameData(c.draft.Base, evidence.firstBase)
-		evidence.isFirstBaseExcused = isReplaced && !evidence.hasRewrittenFirstBase()
+		isReplaced := evidence.isFirstBaseExcused || c.author.volume.haveSameStreamData(c.draft.Base, evidence.firstBase, c.session.stream.name)
+		evidence.isFirstBaseExcused = isReplaced && !c.session.hasRewrittenFirstBase()
 	}
 }
 
@@ -205,13 +205,15 @@ func (c *commit) recordExcusedBase() {
 func (c *commit) copyExcusedBase() error {
 	s, b := c.session, c.session.stream.branch
 	b.node.mu.Lock()
-	base, needsCopy := s.evidence.firstBase, s.evidence.isFirstBaseExcused && s.evidence.hasRewrittenFirstBase()
+	base, needsCopy := s.evidence.firstBase, s.evidence.isFirstBaseExcused && s.hasRewrittenFirstBase()
 	b.node.mu.Unlock()
 	if !needsCopy {
 		return nil
 	}
 	return b.updateAttached(func(t *transaction, directoryID uint64) error {
-		if retained := t.retainEarlierVersion(base, b.node.name); retained != nil {
+		if retained := t.retainEarlierVersion(base, b.node.name); retained != nil && s.stream.name != "" {
+			return t.keepUnmergedState(s, directoryID, retained)
+		} else if retained != nil {
 			return t.keepUnmerged(replacement{client: s.client, directoryID: directoryID, version: retained})
 		}
 		t.addNotice(conflict.NoticeVersion, replacement{client: s.client, directoryID: directoryID, version: base})
