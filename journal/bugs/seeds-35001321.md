@@ -4,5 +4,6 @@
 - **Showed as:** a device loaded a file through a writable handle, read a colleague's unflushed rewrite through it, and saved an edit of the first version. The colleague's close succeeded, and its content was in no version. These requests reproduce at df049876.
 - **Cause:** every byte had been read before it was overwritten, which counts as a turn at a shared file. The read was another program's.
 - **Fix:** if a device that had read an earlier content replaces unflushed writes to over half of the file, and they do not both lock, their author's close keeps and reports its content.
-- **Cost:** at most one report for each session. Needless notices in all interleavings of the model rose from 261 to 291, with the other changes since df049876. A device that has unflushed writes of its own when it reads counts as taking turns, and gives no report.
+- **Cost:** at most one report for each session. Needless notices in all interleavings of the model rose from 261 to 291, with the other changes since df049876.
 - **Test:** `TestUnflushedSaveThatColleagueOverwritesAfterTwoLoadsIsKept`, and a case of `TestRules`.
+- **Second fix:** the same holds if the reading device has unflushed writes of its own. Needless notices in the 3,780 cases of `turns` rose from 696 to 744. Another case of `TestRules` has a mutation.

@@ -9,6 +9,7 @@ import (
 
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -29,10 +30,23 @@ func (h *fileHandle) SetPendingDelete(ctx context.Context, isStream bool, delete
 		if isStream {
 			return h.volume.recordPendingRemoval(ctx, h.node, h.stream, deleter, h.describeRemoval)
 		}
+		if deleter != nil {
+			h.node.publishStreamDrafts(ctx)
+		}
 		h.node.deleter = deleter
 		h.node.hasRefusedRecreate.Store(false)
 		return h.recordPendingDelete(ctx)
 	})
+}
+
+// publishStreamDrafts precedes the record of a pending delete, after which recovery takes any other named stream for another
+// site's write. It needs the operationLock.
+func (n *node) publishStreamDrafts(ctx context.Context) {
+	for _, b := range n.listDirtyBranches() {
+		if draft, _ := b.getDraft(); !draft.GetIsDataModified() {
+			_ = b.publishIfDue(ctx, openfile.TriggerLaterChange) // A failure can only cause a needless copy.
+		}
+	}
 }
 
 // recordPendingDelete makes the record of the file match node.deleter and its current data. It needs the operationLock.

@@ -1,0 +1,8 @@
+# clients9-4: after a restart, a deleted file with a flushed stream returns as a conflict copy
+
+- **Found by:** a tester (a model).
+- **Showed as:** a computer flushed a named stream and deleted the file, with its handles open. After a restart, their close left a conflict copy.
+- **Cause:** the record of the pending delete lacked the stream, whose draft became a version later. Recovery took that for another office's write.
+- **Fix:** a draft of only named streams is published before a pending delete is recorded.
+- **Cost and limits:** that version is stored up to 2 s earlier. A stream that is flushed after the delete, or under a lock, still gives the copy.
+- **Test:** `restarts/restart_copies_deleted_file_with_flushed_stream.py`, which failed before.
