@@ -46,7 +46,7 @@ func TestRules(t *testing.T) {
 		"an unflushed save that a device with two contents replaces is reported": {
 			steps: "B:read, A:write 0 4, B:read, B:write 0 4, B:close, A:close", current: "BBBB", reported: "AAAA"},
 		"also if that device has unflushed writes of its own": {
-			steps: "B:read, B:write 4 5, A:write 0 4, B:read, B:write 0 4, B:close, A:close", current: "BBBBB", reported: "AAAA"},
+			steps: "B:read, B:write 1 2, A:read, A:write 0 4, B:read, B:write 0 4, B:close, A:close", current: "BBBB", reported: "AAAA"},
 		"a resize within queried appends cuts them": {
 			steps: "B:write 4 7, B:close, A:size, A:resize 6, A:close", current: "ooooBB", reported: "ooooBBB"},
 		"a resize within unknown appends keeps both": {steps: "B:write 4 7, B:close, A:resize 6, A:close", current: "oooo00", copies: "ooooBBB"},
