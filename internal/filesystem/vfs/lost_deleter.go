@@ -18,7 +18,7 @@ const maxLossDetectionTime = 5 * time.Minute
 
 // ConnectionLossRecorder is implemented by a FileSystem that reports interrupted saves.
 type ConnectionLossRecorder interface {
-	// RecordConnectionLoss announces that client has lost its last session without a logoff. lastOpenTime is that of
+	// RecordConnectionLoss announces that client has lost its last session by a timeout or a reset. lastOpenTime is that of
 	// its last request to open a file. It does not block.
 	RecordConnectionLoss(client Client, lastOpenTime time.Time)
 }

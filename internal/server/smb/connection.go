@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"sitefs/internal/server/smb/quota"
@@ -108,7 +109,7 @@ func (c *connection) readRequests() {
 		x, err := c.readExchange()
 		if err != nil {
 			c.fail(err)
-			c.release()
+			c.release(isClientFailure(err))
 			return
 		}
 		if err := c.executeExchange(x); err != nil {
@@ -181,8 +182,13 @@ func (c *connection) abort() {
 	c.cancelOpen()
 }
 
+// isClientFailure reports whether err, from a read, is a timeout or a reset, with which no client ends its work.
+func isClientFailure(err error) bool {
+	return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.ETIMEDOUT) || errors.Is(err, syscall.EHOSTUNREACH)
+}
+
 // release ends the sessions that have no other channel.
-func (c *connection) release() {
+func (c *connection) release(hasClientFailed bool) {
 	c.cancel()
 	c.slot.Release()
 	c.mu.Lock()
@@ -190,6 +196,7 @@ func (c *connection) release() {
 	c.logonTimer.Stop()
 	c.mu.Unlock()
 	for _, channel := range channels {
+		channel.session.files.RecordChannelEnd(hasClientFailed)
 		channel.session.removeConnection(c)
 	}
 	c.server.mu.Lock()

@@ -54,6 +54,7 @@ func TestDeleteIsReportedOnlyIfConnectionIsLostDirectlyAfterIt(t *testing.T) {
 		"noticed after 150s": {beforeLoss: func(*testClient) { time.Sleep(150 * time.Second) }, isReported: true},
 		"idle for an hour":   {beforeLoss: func(*testClient) { time.Sleep(time.Hour) }},
 		"logoff":             {beforeLoss: func(c *testClient) { c.session.End(EndLogoff) }},
+		"closed socket":      {beforeLoss: func(c *testClient) { c.session.End(EndConnectionLost) }},
 		"later work":         {beforeLoss: func(c *testClient) { time.Sleep(10 * time.Second); c.save("other.txt", "x") }},
 		"finished save":      {beforeLoss: func(c *testClient) { c.save("plan.dwg", "v2") }},
 		"reconnect":          {afterLoss: func(c *testClient) { time.Sleep(time.Second); c.connect(defaultShare); c.save("plan.dwg", "v2") }},
@@ -63,6 +64,7 @@ func TestDeleteIsReportedOnlyIfConnectionIsLostDirectlyAfterIt(t *testing.T) {
 				if alice.deleteFile("plan.dwg"); test.beforeLoss != nil {
 					test.beforeLoss(alice)
 				}
+				alice.session.RecordChannelEnd(true)
 				if alice.session.End(EndConnectionLost); test.afterLoss != nil {
 					test.afterLoss(alice)
 				}

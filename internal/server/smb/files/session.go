@@ -23,6 +23,8 @@ type Session struct {
 	hasLinuxOpens atomic.Bool
 	// isApple is set by Apple's create context, which macOS sends at each mount and reconnect.
 	isApple atomic.Bool
+	// hasClientFailed is the argument of the last RecordChannelEnd.
+	hasClientFailed atomic.Bool
 	// marker is set by markWriter, under mu.
 	marker atomic.Pointer[writeRecord]
 
@@ -91,6 +93,9 @@ func (s *Server) findLeaseConnection(session *Session) Connection {
 	return session.identity.Connection
 }
 
+// RecordChannelEnd announces that a connection of the session has ended, with hasClientFailed after a timeout or a reset.
+func (s *Session) RecordChannelEnd(hasClientFailed bool) { s.hasClientFailed.Store(hasClientFailed) }
+
 // End aborts the session's opens, except durable ones, and completes its waiting requests. Only CLOSE completes
 // a save, whatever the reason. End is idempotent, may run concurrently with Execute, and may block
 // for disk syncs.
@@ -99,7 +104,7 @@ func (s *Session) End(reason EndReason) {
 		s.ResendBreaks()
 	}
 	s.mu.Lock()
-	wasInterrupted, lastCreateTime := reason == EndConnectionLost && len(s.trees) > 0, s.lastCreateTime
+	wasInterrupted, lastCreateTime := reason == EndConnectionLost && s.hasClientFailed.Load() && len(s.trees) > 0, s.lastCreateTime
 	s.isEnded = true
 	clear(s.trees)
 	s.cancelWaits(nil)
