@@ -6,4 +6,4 @@
 - **Fix:** if a device that had read an earlier content replaces unflushed writes to over half of the file, and they do not both lock, their author's close keeps and reports its content.
 - **Cost:** at most one report for each session. Needless notices in all interleavings of the model rose from 261 to 291, with the other changes since df049876.
 - **Test:** `TestUnflushedSaveThatColleagueOverwritesAfterTwoLoadsIsKept`, and a case of `TestRules`.
-- **Second fix:** the same holds if the reading device has unflushed writes of its own. Needless notices in the 3,780 cases of `turns` rose from 696 to 744. Another case of `TestRules` has a mutation.
+- **Second fix:** the same holds if the reading device has unflushed writes of its own, and had read through that handle. Counting a load through another handle too failed the case `whole rewrites in turn are not reported`. Needless notices in the 3,780 cases of `turns` rose from 696 to 740. Another case of `TestRules` has a mutation.
