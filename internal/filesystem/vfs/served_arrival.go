@@ -24,6 +24,8 @@ const (
 
 // arrivalTable holds the names whose head is not cached although an older version is.
 type arrivalTable struct {
+	listingBudgets listingBudgets
+
 	timers *timerQueue[namespace.Key]
 	mu     sync.RWMutex
 	// entries is indexed by directory ID, then by folded name. No inner map is empty.

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"sitefs/internal/filesystem/namespace"
@@ -24,13 +25,25 @@ type listedHead struct {
 func (h *directoryHandle) RecordListing(ctx context.Context, page []Info, isListed func(foldedName string) bool, prepareToBlock func()) error {
 	v := h.volume
 	heads, err := v.findListedHeads(h.opened.Id, page, isListed)
-	if err == nil && v.waitForListedHeads(ctx, heads, prepareToBlock) && !v.config.IsStoreReachable() {
+	if err == nil && h.waitForPage(ctx, heads, prepareToBlock) && !v.config.IsStoreReachable() {
 		heads, err = v.findListedHeads(h.opened.Id, page, isListed)
 	}
 	if err != nil {
 		return err
 	}
 	return v.recordListedHeads(ctx, heads, prepareToBlock)
+}
+
+// waitForPage is waitForListedHeads with one timeout for all pages and listings of the directory.
+func (h *directoryHandle) waitForPage(ctx context.Context, heads []listedHead, prepareToBlock func()) (hasWaited bool) {
+	if !slices.ContainsFunc(heads, func(head listedHead) bool { return head.hadFallback }) {
+		return false
+	}
+	v, startTime := h.volume, h.volume.now()
+	usedTime := v.arrivals.listingBudgets.addUse(h.opened.Id, startTime, startTime)
+	hasWaited = v.waitForListedHeads(ctx, heads, maxListingWait-usedTime, prepareToBlock)
+	v.arrivals.listingBudgets.addUse(h.opened.Id, startTime, v.now())
+	return hasWaited
 }
 
 // RecordQuery implements FileHandle.
@@ -42,7 +55,7 @@ func (h *fileHandle) RecordQuery(ctx context.Context, info *Info, prepareToBlock
 		return nil // OpenData has recorded its version.
 	}
 	heads, err := h.findQueriedHead(info)
-	if err == nil && h.volume.waitForListedHeads(ctx, heads, prepareToBlock) {
+	if err == nil && h.volume.waitForListedHeads(ctx, heads, maxListingWait, prepareToBlock) {
 		if *info, err = h.Info(); err == nil {
 			heads, err = h.findQueriedHead(info)
 		}
@@ -62,8 +75,8 @@ func (h *fileHandle) findQueriedHead(info *Info) ([]listedHead, error) {
 }
 
 // waitForListedHeads fetches the heads that have a fallback. It returns when they are cached, when the store is unreachable,
-// or when the rate of the last attempt is too low to finish within maxAwaitedAttempts.
-func (v *Volume) waitForListedHeads(ctx context.Context, heads []listedHead, prepareToBlock func()) (hasWaited bool) {
+// or when the rate of the last attempt is too low to finish within timeout.
+func (v *Volume) waitForListedHeads(ctx context.Context, heads []listedHead, timeout time.Duration, prepareToBlock func()) (hasWaited bool) {
 	var contents []*record.Content
 	for _, head := range heads {
 		if head.hadFallback {
@@ -81,8 +94,9 @@ func (v *Volume) waitForListedHeads(ctx context.Context, heads []listedHead, pre
 		}
 		return byteCount
 	}
-	for remainingCount := int64(maxAwaitedAttempts - 1); remainingCount >= 0; remainingCount-- {
-		missingBytesBefore, deadline := countMissingBytes(), v.now().Add(outageFetchTimeout)
+	for ; timeout > 0; timeout -= outageFetchTimeout {
+		remainingCount := int64((timeout - 1) / outageFetchTimeout)
+		missingBytesBefore, deadline := countMissingBytes(), v.now().Add(min(timeout, outageFetchTimeout))
 		for len(contents) > 0 && v.now().Before(deadline) {
 			if err := v.fetchWithin(ctx, contents[0], deadline.Sub(v.now())); err != nil && !isPermanentFetchError(err) {
 				break

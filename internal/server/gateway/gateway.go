@@ -71,6 +71,8 @@ type gateway struct {
 	mayBeRetired atomic.Bool
 	// hasSeenRetirement is set from a batch that retires the site, and wasStoreUnreachable from an outage, until a check has ended.
 	hasSeenRetirement, wasStoreUnreachable atomic.Bool
+	// hasOpenedInOutage is set while a share that had been closed serves without an answer from the store.
+	hasOpenedInOutage atomic.Bool
 
 	stop context.CancelCauseFunc
 	// damagedStoreName is the store that ended the previous start, if any.
@@ -162,7 +164,7 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 	}
 	// The site outlives the server, whose handles close through it.
 	siteContext, stopSite := context.WithCancel(context.WithoutCancel(ctx))
-	return platform.RunTasks(ctx, platform.System{}, g.admin.Run, g.runPortal, g.maintainReserve, g.watchRetirement, g.presence.Run,
+	return platform.RunTasks(ctx, platform.System{}, g.admin.Run, g.runPortal, g.maintainReserve, g.watchRetirement, g.closeIfDeniedAfterOutage, g.presence.Run,
 		func(context.Context) error { return g.site.Run(siteContext) },
 		func(context.Context) error {
 			if g.member != nil { // The floating address outlives the server too, so that clients see their connections close.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,12 +91,35 @@ func (g *gateway) waitWhileDeniedAfterClose(ctx context.Context) error {
 		g.logger.Warn("the share was closed, and stays so until the store accepts the credentials")
 		err = g.recheckRetirement(ctx)
 	} else if err != nil && !errors.Is(err, ErrRetired) {
-		return nil // It is an outage.
+		g.hasOpenedInOutage.Store(true)
+		return nil
 	}
 	if err != nil {
 		return err
 	}
 	return os.RemoveAll(g.getClosedFilePath())
+}
+
+// closeIfDeniedAfterOutage completes a waitWhileDeniedAfterClose that has met an outage, once the store answers.
+func (g *gateway) closeIfDeniedAfterOutage(ctx context.Context) error {
+	for platform.Sleep(ctx, platform.System{}, retirementPollInterval) == nil {
+		isDenied := errors.Is(g.site.Monitor.LastError(), objectstore.ErrAccessDenied)
+		if !g.hasOpenedInOutage.Load() || !g.fileServer.IsServing() || !isDenied && !g.site.Feed.IsCurrent() {
+			continue
+		}
+		g.hasOpenedInOutage.Store(false)
+		if isDenied {
+			g.logger.Warn("the share was closed before this start, and closes again until the store accepts the credentials")
+			if err := cmp.Or(g.fileServer.SetServing(ctx, false), g.recheckRetirement(ctx)); err != nil {
+				return err
+			}
+			if err := g.fileServer.SetServing(ctx, true); err != nil {
+				return err
+			}
+		}
+		return os.RemoveAll(g.getClosedFilePath())
+	}
+	return nil
 }
 
 // checkRetirementAtTakeover keeps a member that applied its site's retirement as a standby from serving or uploading.
