@@ -5,6 +5,8 @@
 - **Cause:** A rollback journal that is deleted as a draft leaves no version and no tombstone, and nothing tied a published one to the data that it belongs to.
 - **Fix:** A journal's draft records the data ID of its database. The gateway that publishes it keeps that record, adds its own saves of the database, and deletes the journal once other data keeps the database's name (`vfs/hot_journal.go`).
   The journal must begin with SQLite's magic number, and stays in history. It is not stored before the index has caught up. That also covers another office's commit during a crash.
-- **Cost:** One local record for each interrupted transaction, and none in the bucket.
+- **Regression, fixed:** If the transaction was also interrupted at the isolated primary, after a flush of the database, the successor took that state for a commit and deleted the journal.
+  A flush or close of the database now gives the journal's draft a new save ID. `TestHotJournalOutlastsItsTransactionAtTheOtherMember` failed without that.
+- **Cost:** One more record in the gateway's journal for each transaction, a local record for each interrupted one, and none in the bucket. The time was not measured.
 - **Remains:** After a split, other offices see the journal beside the commit until the successor's delete arrives, or for as long as the successor is down. A journal that df049876 has flushed has no record.
 - **Tests:** `test/scenarios/hot_journal_test.go`, `pairs/split_revives_sqlite_journal.py` and `pairs/restored_disk_revives_sqlite_journal.py`. The scripts failed without the fix.

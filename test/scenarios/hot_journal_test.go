@@ -54,16 +54,8 @@ func TestOldDiskDoesNotPublishTheJournalOfACommittedTransaction(t *testing.T) {
 // The backup stands for the standby of a split pair, and the original disk for its isolated primary. The standby returns last.
 func TestPublishedJournalIsDeletedOnceItsTransactionHasCommitted(t *testing.T) {
 	forEachFork(t, "A back-up; A partition; wait 1s", func(c *cluster) {
-		g := c.gateways[0]
-		standby := g.backup
-		c.runScript("A back-up")
-		primary := g.backup
-		g.backup = standby
-		c.runScript("A restore; A heal; sync; B exists db-journal => true; A back-up")
-		standby, g.backup = g.backup, primary
-		c.runScript("A restore; A wait-ready; sync")
-		g.backup = standby
-		c.runScript("A restore; A wait-ready; tree => db=ab23456789")
+		runOnBothDisks(c)
+		c.runScript("tree => db=ab23456789")
 	})
 }
 
@@ -92,4 +84,32 @@ func TestDocumentWithTheNameOfAJournalOutlastsAnEditOfItsDatabase(t *testing.T) 
 		c.runScript("share db 0123456789; A open db db write; A write db-journal my-own-notes; A kill; sync")
 		c.runScript("B read db; wait 1m; B write db later; sync; wait 1m; tree => db=later, db-journal=my-own-notes")
 	})
+}
+
+// Only the isolated primary has pages of the transaction in the database, so the standby's record of the journal lacks them.
+func TestHotJournalOutlastsItsTransactionAtTheOtherMember(t *testing.T) {
+	for _, ending := range []string{"A flush db", "A flush db; A abort db", "A close db; A close journal"} {
+		t.Run(ending, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, true)
+				c.runScript(transactionSteps[0] + "; A back-up; A partition; wait 1s; A write-at db 0 ab; " + ending)
+				runOnBothDisks(c)
+				c.runScript("sync; wait 1m; sync; B read db => ab23456789; B exists db-journal => true")
+			})
+		})
+	}
+}
+
+// runOnBothDisks starts A from its backup, from its present disk, and again from the disk that the backup has become.
+func runOnBothDisks(c *cluster) {
+	g := c.gateways[0]
+	standby := g.backup
+	c.runScript("A back-up")
+	primary := g.backup
+	g.backup = standby
+	c.runScript("A restore; A heal; sync; B exists db-journal => true; A back-up")
+	standby, g.backup = g.backup, primary
+	c.runScript("A restore; A wait-ready; sync")
+	g.backup = standby
+	c.runScript("A restore; A wait-ready")
 }

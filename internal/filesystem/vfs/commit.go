@@ -29,6 +29,7 @@ func (h *fileHandle) HasUnsavedChanges() bool {
 }
 
 func (h *fileHandle) Flush(ctx context.Context) error {
+	h.renewJournalDraft(ctx)
 	h.publishEarlierDrafts(ctx, openfile.TriggerUpdateBoundary)
 	return h.runExclusive(ctx, func() error {
 		h.node.mu.Lock()

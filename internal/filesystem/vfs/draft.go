@@ -93,7 +93,7 @@ func (b *branch) recordDraft(c *commit, exclusions []*exclusion) error {
 		if draft.IsDataModified && deferred.draftDescriptor != nil {
 			draft.DeferredDescriptor, draft.InterimDescriptor = deferred.draftDescriptor, deferred.interimDescriptor
 		}
-		if draft.IsDataModified {
+		if draft.IsDataModified && c.session != nil {
 			draft.DatabaseDataIds = v.listDatabaseDataIDs(file, author.client)
 		}
 		t.putRecord(makeLocalKey(flushedTable, draft.Id), draft)

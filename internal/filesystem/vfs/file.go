@@ -284,6 +284,7 @@ func (h *fileHandle) finish(ctx context.Context, save func(context.Context) erro
 	}
 	file.mu.Unlock()
 	if hasWritten {
+		h.renewJournalDraft(ctx)
 		h.publishEarlierDrafts(ctx, openfile.TriggerLaterChange)
 	}
 	h.recordPartialRead()

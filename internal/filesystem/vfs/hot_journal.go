@@ -73,6 +73,24 @@ func (v *Volume) listDatabaseDataIDs(file *node, client Client) (dataIDs []uint6
 	return slices.Compact(dataIDs)
 }
 
+// renewJournalDraft precedes a flush or close of a database. It gives the draft of an open transaction's journal a new save ID,
+// because a gateway that has published the present one takes the database's next state for a commit. The caller holds no lock.
+func (h *fileHandle) renewJournalDraft(ctx context.Context) {
+	isHotJournal := func(b *branch) bool {
+		draft, _ := b.getDraft()
+		return len(draft.GetDatabaseDataIds()) > 0 && namespace.DataSize(draft.Version) > 0
+	}
+	branches := h.volume.draftsByClient.listBranches(h.client)
+	index := slices.IndexFunc(branches, func(b *branch) bool { return b.node != h.node && isHotJournal(b) && b.node == h.findCounterpart() })
+	if index < 0 || !h.HasUnsavedChanges() {
+		return
+	}
+	if journal := branches[index].node; journal.operationLock.Acquire(ctx) == nil {
+		defer journal.operationLock.Release()
+		_ = journal.refreshDrafts() // The flush of the database gets the same error.
+	}
+}
+
 // trackHotJournal runs when draft becomes the version saved at key.
 func (t *transaction) trackHotJournal(key namespace.Key, draft *record.Draft, saved *record.Version) error {
 	if _, isDatabase := t.volume.hotJournals.databaseKeys.Load(key); isDatabase && draft.IsDataModified {
