@@ -69,6 +69,20 @@ func TestChangeOfAnEarlyOutcomeWaitsForTheFeed(t *testing.T) {
 	}
 }
 
+func TestChangeOfAnEarlyOutcomeDelaysOnlyTheDirectoriesThatItReaches(t *testing.T) {
+	for change, expectedPutCount := range map[string]int{"write f v3": 1, "rename f g": 1, "rename f d/g": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, true)
+			c.runScript("A mkdir d; share f v1; wait 1s")
+			c.storeWithoutOutcome("write f v2")
+			c.runScript("B read f => v2; B " + change + "; B.colleague write d/other v1; wait 4s")
+			assert.EqualValues(t, expectedPutCount, c.gateways[1].site.Uploader.Statistics().PutCount, "the puts after %s", change)
+			c.healSequencerAndWriter()
+			c.runScript("C read d/other => v1; conflicts => 0")
+		})
+	}
+}
+
 func TestEarlyOutcomeKeepsItsDirectory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, true)

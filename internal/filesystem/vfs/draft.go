@@ -97,6 +97,7 @@ func (b *branch) recordDraft(c *commit, exclusions []*exclusion) error {
 			draft.DatabaseDataIds = v.listDatabaseDataIDs(file, author.client)
 		}
 		t.putRecord(makeLocalKey(flushedTable, draft.Id), draft)
+		t.holdDirectory(b, draft.DirectoryId)
 		t.onCommit(func() {
 			v.config.Cache.Retain(draft.Version.Content)
 			defer v.config.Cache.Release(previous.GetVersion().GetContent())
@@ -143,6 +144,7 @@ func (t *transaction) removeDraft(b *branch) {
 			e.isFlushed = e.isFlushed && e.guarded != b
 		}
 	})
+	t.holdDirectory(b, 0)
 	t.removeDraftRecord(flushedTable, draft)
 }
 

@@ -170,33 +170,47 @@ func (v *Volume) checkDraft(ctx context.Context, b *branch) (isDone bool) {
 	return isDone
 }
 
-// updateDirectoryHold keeps the directory of a draft visible after another site, which saw it empty, has removed it.
+// updateDirectoryHold covers a draft that recovery has made, or whose directory has been merged into another.
 func (v *Volume) updateDirectoryHold(b *branch) {
-	heldID, neededID := v.heldDirectoryIDs[b], uint64(0)
-	if draft, _ := b.getDraft(); draft != nil {
-		_ = v.readNode(b.node, func(view *replica.View) error { // The timer retries.
-			id := b.node.getKey(view).DirectoryID
-			directory, err := view.GetDirectory(id)
-			if id == heldID || directory == nil && err == nil {
-				neededID = id
-			}
-			return err
-		})
-	}
-	if neededID == heldID {
-		return
-	}
-	v.updateRecords(func(t *transaction) error {
-		if heldID != 0 {
-			t.HoldDirectory(heldID, -1)
-			t.onCommit(func() { delete(v.heldDirectoryIDs, b) })
+	findNeededID := func(view *replica.View) uint64 {
+		if draft, _ := b.getDraft(); draft == nil {
+			return 0
 		}
-		if neededID != 0 {
-			t.HoldDirectory(neededID, 1)
-			t.onCommit(func() { v.heldDirectoryIDs[b] = neededID })
-		}
+		return b.node.getKey(view).DirectoryID
+	}
+	var isOutdated bool
+	_ = v.readNode(b.node, func(view *replica.View) error { // The timer retries.
+		isOutdated = findNeededID(view) != v.getHeldDirectoryID(b)
 		return nil
 	})
+	if isOutdated {
+		v.updateRecords(func(t *transaction) error {
+			t.holdDirectory(b, findNeededID(t.View))
+			return nil
+		})
+	}
+}
+
+func (v *Volume) getHeldDirectoryID(b *branch) uint64 {
+	value, _ := v.heldDirectoryIDs.Load(b)
+	id, _ := value.(uint64)
+	return id
+}
+
+// holdDirectory keeps directoryID, that of the draft of b or 0, visible if another site removes it because it sees no file there.
+func (t *transaction) holdDirectory(b *branch, directoryID uint64) {
+	heldID := t.volume.getHeldDirectoryID(b)
+	if directoryID == heldID {
+		return
+	}
+	if heldID != 0 {
+		t.HoldDirectory(heldID, -1)
+		t.onCommit(func() { t.volume.heldDirectoryIDs.Delete(b) })
+	}
+	if directoryID != 0 {
+		t.HoldDirectory(directoryID, 1)
+		t.onCommit(func() { t.volume.heldDirectoryIDs.Store(b, directoryID) })
+	}
 }
 
 // releaseStoredBase keeps a file that stays open from holding its last version in the journal. It reports

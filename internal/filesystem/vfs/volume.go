@@ -113,8 +113,8 @@ type Volume struct {
 	unpacking      *platform.Semaphore
 	branchTimers   *timerQueue[*branch]
 	draftsByClient draftIndex
-	// heldDirectoryIDs has the directory that is held for each draft. Only checkDraft uses it.
-	heldDirectoryIDs map[*branch]uint64
+	// heldDirectoryIDs maps each *branch with a draft to the ID of the directory that is held for it. Only the effects of transactions change it.
+	heldDirectoryIDs sync.Map
 	deletedFiles     deletedFileTable
 	// loadedDrafts and loadedDeletes are the records of flushedTable and deletedTable until their recovery.
 	loadedDrafts, loadedDeletes []*record.Draft
@@ -154,7 +154,6 @@ func New(config Config) (*Volume, error) {
 		config:           config,
 		unrecoveredSaves: newTimerQueue[interruptedSave](config.Runtime, openfile.IdleInterval),
 		unpacking:        platform.NewSemaphore(config.Runtime, 1),
-		heldDirectoryIDs: map[*branch]uint64{},
 		draftsByClient:   draftIndex{branches: map[Client][]*branch{}},
 		deletedFiles:     deletedFileTable{expiries: newTimerQueue[*deletedFile](config.Runtime, savestep.RecreateTimeout), byKey: map[namespace.Key]*deletedFile{}},
 		background:       platform.NewGroup(config.Runtime),

@@ -132,16 +132,29 @@ func (r *Replica) hasPendingChange(preview namespace.Preview) bool {
 	return false
 }
 
-// WaitForEarlyOutcomes returns once no pending change builds on an early outcome. The uploader calls it before each
-// request, since the apply function has to see a version before its successors, renames and changes of metadata.
-func (r *Replica) WaitForEarlyOutcomes(ctx context.Context) error {
+// awaitsEarlyOutcome reports whether a pending change in directoryID may build on an early outcome. A put can carry others of its
+// directory, and a file that has been moved to another directory can be anywhere by now.
+func (r *Replica) awaitsEarlyOutcome(directoryID uint64) bool {
+	for key := range r.early.Entries {
+		for _, change := range slices.Concat(r.pending.queues.get(key), r.pending.superseded.get(key)) {
+			if movedTo := change.GetFile().Version.MovedTo; key.DirectoryID == directoryID || movedTo != nil && movedTo.DirectoryId != key.DirectoryID {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// WaitForEarlyOutcomes returns once awaitsEarlyOutcome is false for directoryID, which is 0 for a feed record. The uploader calls
+// it before each request, since the apply function has to see a version before its successors, renames and changes of metadata.
+func (r *Replica) WaitForEarlyOutcomes(ctx context.Context, directoryID uint64) error {
 	if !r.earlyStore.hasShown.Load() {
 		return nil
 	}
 	return r.earlyStore.changed.WaitUntil(ctx, func() bool {
 		r.mu.RLock()
 		defer r.mu.RUnlock()
-		return !r.hasPendingChange(r.early.Preview)
+		return !r.awaitsEarlyOutcome(directoryID)
 	})
 }
 

@@ -227,12 +227,19 @@ func (r *Replica) hasPendingChildren(id uint64) bool {
 }
 
 // HoldDirectory adds delta to the holds on a directory. While it has any, it is shown as if it had a pending
-// save. The scope must be AllDirectories.
+// save. It requires the scope AllDirectories if the directory is removed.
 func (t *Transaction) HoldDirectory(id uint64, delta int) {
 	r := t.replica
+	isRemoved, err := t.IsDirectoryRemoved(id)
+	if isRemoved = isRemoved || err != nil; isRemoved {
+		_ = t.RequireScope(AllDirectories) // The transaction is then repeated.
+	}
 	t.OnCommit(func() {
 		if r.directoryHolds[id] += delta; r.directoryHolds[id] == 0 {
 			delete(r.directoryHolds, id)
+		}
+		if !isRemoved {
+			return
 		}
 		if err := r.rebuildOverlay(); err != nil {
 			r.config.Logger.Error("cannot show the directory of a flushed file", "directory_id", id, "error", err)
