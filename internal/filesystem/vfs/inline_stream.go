@@ -1,7 +1,6 @@
 package vfs
 
 import (
-	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/record"
 )
 
@@ -16,7 +15,7 @@ const (
 // readInlineData returns the record.Stream.Data for content that becomes the stream name of l, or nil.
 func (v *Volume) readInlineData(l layout, name string, content *record.Content) []byte {
 	totalBytes := content.GetSize()
-	if totalBytes == 0 || totalBytes > maxInlineStreamBytes || v.config.Replica.FormatVersion() < namespace.FormatVersion4 {
+	if totalBytes == 0 || totalBytes > maxInlineStreamBytes {
 		return nil
 	}
 	for _, other := range l {

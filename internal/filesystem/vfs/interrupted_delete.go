@@ -64,7 +64,7 @@ func (t *transaction) reportInterruptedDelete(key namespace.Key, deleted *record
 	shown, err := t.Lookup(key)
 	isStillDeleted := shown.Version.GetIsTombstone() && !shown.Version.IsRenamed && namespace.GetDataID(shown.Version.Replaced) == deleted.DataId
 	if isStillDeleted && !t.volume.IsUndoPending(shown.Version) {
-		t.ReportSinceVersion4(&record.Report{
+		t.Report(&record.Report{
 			Id: shown.Version.SaveId, Kind: record.Report_KIND_POSSIBLY_INTERRUPTED_SAVE, User: deleted.User, DirectoryId: key.DirectoryID, Name: deleted.Name,
 			Detail: cause + " just after this file was deleted; if a program was saving it, `sitefs restore` brings it back",
 		})

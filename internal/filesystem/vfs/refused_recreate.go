@@ -22,7 +22,7 @@ func (h *fileHandle) ReportRefusedRecreate(ctx context.Context) error {
 		shown, err := h.node.lookup(t.View)
 		if version := shown.Version; namespace.IsLive(version) && isRestorable(key, namespace.DataSize(version)) {
 			t.AllowOverflow()
-			t.ReportSinceVersion4(&record.Report{
+			t.Report(&record.Report{
 				Id: version.SaveId, Kind: record.Report_KIND_POSSIBLY_INTERRUPTED_SAVE, User: h.client.User, DirectoryId: key.DirectoryID, Name: version.Name,
 				Detail: "a program deleted this file and could not create it again, because the file was still open; if it is missing, `sitefs restore` brings it back",
 			})

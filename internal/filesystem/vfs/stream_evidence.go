@@ -227,7 +227,7 @@ func (t *transaction) protectDirectoryStreams(client Client, directory *record.D
 		if decision.Verdict == conflict.VerdictAmbiguous {
 			report.Kind = record.Report_KIND_POSSIBLY_OVERWRITTEN
 		}
-		t.ReportSinceVersion4(report)
+		t.Report(report)
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ func isRenamedToOrdinaryName(version *record.Version) bool {
 // startBranch sets the branch ID of continued, which continues the document at key, if that has left by such a rename.
 func (t *Transaction) startBranch(key namespace.Key, continued *record.Metadata) error {
 	node, err := t.Lookup(key)
-	if err == nil && t.FormatVersion() >= namespace.FormatVersion4 && isRenamedToOrdinaryName(node.Version) {
+	if err == nil && isRenamedToOrdinaryName(node.Version) {
 		continued.BranchId = continued.FileId
 	}
 	return err

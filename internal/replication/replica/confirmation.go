@@ -6,10 +6,10 @@ import (
 )
 
 // ConfirmFile saves the file at key again, unchanged, so that it survives a delete or rename that another site has
-// made without seeing this transaction. Before format version 4 it does nothing.
+// made without seeing this transaction.
 func (t *Transaction) ConfirmFile(key namespace.Key, actor *record.Author) error {
 	node, err := t.lookupFile(key)
-	if err != nil || t.FormatVersion() < namespace.FormatVersion4 {
+	if err != nil {
 		return err
 	}
 	shown := node.Version

@@ -118,7 +118,7 @@ func (v *View) newConflictVersion(version *record.Version, originalName string, 
 
 // recordWinner notes in the conflict copy copied that winner, which may be nil, has kept the name.
 func (v *View) recordWinner(copied, winner *record.Version) {
-	if copied.Metadata != nil && v.FormatVersion() >= namespace.FormatVersion4 {
+	if copied.Metadata != nil {
 		copied.Metadata.WinnerDocumentId = merge.GetDocumentID(winner.GetMetadata())
 	}
 }

@@ -68,23 +68,3 @@ func (v *View) restrictByRenamedFile(directoryID uint64, copied, original *recor
 	}
 	return v.restrictAccess(directoryID, copied, renamed.Version)
 }
-
-// RestrictRacingCopy gives change, a revocation that the feed has applied, to the conflict copy that another site has
-// made of its version since change was accepted. That copy is a separate file, which the feed record does not reach
-// below format version 4.
-func (r *Reconciliation) RestrictRacingCopy(change *record.Change) error {
-	file := change.GetFile()
-	if r.FormatVersion() >= namespace.FormatVersion4 || !file.GetIsMetadataOnly() || !merge.HasPendingRevocation(file.Version.Metadata) {
-		return nil
-	}
-	key, node, err := r.FindCopy(GetKey(file), file.Version)
-	if err != nil || !node.IsLive() || node.Sequence <= change.AcceptSequence || node.Version.SaveId != file.Version.SaveId {
-		return err
-	}
-	restricted := merge.CopyMetadata(node.Version.Metadata)
-	if err := r.restrictAccess(key.DirectoryID, restricted, file.Version); err != nil || merge.HaveSameDACL(restricted, node.Version.Metadata) {
-		return err
-	}
-	_, err = r.stageMetadata(key, node.Version, node.Version.Name, restricted)
-	return err
-}

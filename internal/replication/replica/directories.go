@@ -122,11 +122,9 @@ func (t *Transaction) SetDirectoryMetadata(id uint64, metadata *record.Metadata,
 	changedNames := listChangedStreams(directory.Streams, streams)
 	streams = slices.Clone(streams)
 	for index, stream := range streams {
-		if t.FormatVersion() >= namespace.FormatVersion3 && slices.Contains(changedNames, namespace.FoldName(stream.Name)) {
+		if slices.Contains(changedNames, namespace.FoldName(stream.Name)) {
 			streams[index] = &record.InlineStream{Name: stream.Name, Data: stream.Data, WriteStamp: metadata.AttributesStamp}
-			if t.FormatVersion() >= namespace.FormatVersion4 {
-				streams[index].BaseStamp = namespace.FindInlineStream(directory.Streams, stream.Name).GetWriteStamp()
-			}
+			streams[index].BaseStamp = namespace.FindInlineStream(directory.Streams, stream.Name).GetWriteStamp()
 		}
 	}
 	t.stageOperation(&record.DirectoryOperation{

@@ -12,14 +12,6 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// ReportSinceVersion4 is Report for a kind that format version 4 has added. Until then, the report is a notice.
-func (t *Transaction) ReportSinceVersion4(report *record.Report) {
-	if t.FormatVersion() < namespace.FormatVersion4 {
-		report.Kind = record.Report_KIND_POSSIBLY_OVERWRITTEN
-	}
-	t.Report(report)
-}
-
 // AddNotice reports to every site that a change by actor may have discarded an edit in replaced, a version in directoryID.
 func (t *Transaction) AddNotice(kind conflict.Notice, actor *record.Author, directoryID uint64, replaced *record.Version) {
 	report, description := newNotice(actor.User, directoryID, replaced), describeReplaced(replaced)
@@ -36,9 +28,6 @@ func (t *Transaction) AddNotice(kind conflict.Notice, actor *record.Author, dire
 		report.Id = computeID(actor.DeviceId)
 		report.Detail = "if two programs on this computer had the file open, this save may not include " + description + " or an earlier one, which `sitefs versions` lists"
 	case conflict.NoticeAuxiliary:
-		if t.FormatVersion() < namespace.FormatVersion4 { // Earlier releases would take it for a conflict that needs action.
-			return
-		}
 		report.Id, report.Kind = computeID(0), record.Report_KIND_REPLACED_AUXILIARY_FILE
 		report.Detail = description + " got no conflict copy, because the file is named like a lock file, a cache or a backup; look for it with `sitefs versions`"
 	}

@@ -27,9 +27,6 @@ func (t *Transaction) ReportUnprovenSave(actor *record.Author, directoryID uint6
 
 // NeedsUnprovenSaveReport reports whether ReportUnprovenSave would add a report.
 func (t *Transaction) NeedsUnprovenSaveReport(actor *record.Author, directoryID uint64, name string) (bool, error) {
-	if t.FormatVersion() < namespace.FormatVersion4 { // Earlier releases would take it for a conflict that needs action.
-		return false, nil
-	}
 	config := &t.replica.config
 	existing, err := config.Index.GetReport(getUnprovenSaveID(actor, directoryID, name))
 	return config.Runtime.Now().Sub(time.Unix(0, existing.GetTime())).Abs() >= unprovenSaveRenewalAge, err

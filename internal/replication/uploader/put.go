@@ -178,7 +178,7 @@ func (b *entryBuilder) build(ctx context.Context, head *record.Version, changes 
 	switch history := b.header.History; {
 	case !head.IsTombstone:
 		head.UneditedDataIds = replica.ListUneditedDataIDs(changes[len(changes)-1].GetFile(), head.Content.Hash)
-		if dataID, exists := replica.FindUndoneRename(changes); exists && b.config.Replica.FormatVersion() >= namespace.FormatVersion4 {
+		if dataID, exists := replica.FindUndoneRename(changes); exists {
 			head.UneditedDataIds, head.IsConfirmation = []uint64{dataID}, true
 		}
 	case len(history) > 0:

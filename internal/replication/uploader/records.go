@@ -168,7 +168,7 @@ func (u *upload) newMetadataStep(r *replica.Reconciliation, changes []*record.Ch
 		}
 		return u.reconcile(func(r *replica.Reconciliation) error {
 			r.RetirePublished(changes...)
-			return r.RestrictRacingCopy(last)
+			return nil
 		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -26,9 +25,7 @@ const (
 // changes as that put can embed. It reports whether there are enough of those, and the store is slow.
 func (u *upload) attemptSerialGroup(r *replica.Reconciliation, changes []*record.Change) (isGrouped bool, err error) {
 	own := changes[len(changes)-1]
-	// The resolver of release 9e351ba ignores put conditions, and fences the puts after one that has lost a race.
-	mayParallelize := u.config.Feed.IsStoreSlow() && u.config.Replica.FormatVersion() >= namespace.FormatVersion4
-	if !mayParallelize || isTransient(getVersion(own).Name) || !hasSerialSuccessor(r, changes) {
+	if !u.config.Feed.IsStoreSlow() || isTransient(getVersion(own).Name) || !hasSerialSuccessor(r, changes) {
 		return false, nil
 	}
 	var successors []*record.Change
