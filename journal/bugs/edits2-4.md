@@ -9,3 +9,5 @@
 - **Partial writes:** A stale one under a lock was silent. It gets [a notice](../unproven-saves.md). Without a lock, beside a colleague's handle that saves first, it already made a copy.
 - **Later fix:** A lock, or a read of any change, excused the whole partial save, and made the rest of that version count as seen. Unread bytes that another device changed now get a copy, and the view gains only the written ranges. A handle that locks and reads gets a listed notice for a change from its own office, because a database there reuses free pages unread. Cost: a copy of such a database when it changes office. Test: `TestEveryStaleSaveIsKept` and `test/regression/run.py edits2-4`. See [proof for stale saves](../stale-save-proof.md).
 - **A read of half the file** no longer excuses a patch of the other half: see [saves9-7](saves9-7.md). Two such reads still do, and one of a handle that is still open.
+- **Another office's change beneath a colleague's patch** counted as this office's. A name's local state now keeps the last such version, and a patch of its unread changes gets the copy. Test: `stale_patches.txt`, which failed without it. Cost: one lookup at each save; a database without a journal file that reuses such a page gets a copy.
+- **Remains:** A locked patch of a change from the same office: see [saves9-2](saves9-2.md).

@@ -6,3 +6,5 @@
 - **Fix:** The content does not acquit a diverged save that has left bytes of the replaced version unwritten.
 - **Test:** `test/regression/run.py saves8-5`.
 - **Closed by [one verdict](../one-verdict.md):** A save in parts keeps its evidence until it has written every byte. Without a load record it gets a notice. The 18 variants were not run again; `stale_patches.txt` has the one with a scanner.
+- **After an eviction,** the copy was only the mix that the last part replaced, if the save had begun on an unstored version. A review now copies that version from history. Test: `TestSaveInPartsCopiesAnEvictedVersion`, which failed before. Cost: the copy of the mix stays beside it.
+- **Remains:** With no load record it is a Save As: see [journal-2](journal-2.md).

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/textproto"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +27,8 @@ type mailbox struct {
 	// mails has the recipient and the subject of each mail, and posts the user and the file name of each conflict.
 	mails, posts                   []string
 	hasRefusedMail, hasRefusedPost bool
+	// listsNotices selects the messages about reports instead of those about conflicts.
+	listsNotices bool
 }
 
 func (m *mailbox) serveSMTP(connection *textproto.Conn) {
@@ -41,9 +44,11 @@ func (m *mailbox) serveSMTP(connection *textproto.Conn) {
 			_ = connection.PrintfLine("354 send")
 			lines, _ := connection.ReadDotLines()
 			m.mu.Lock()
-			if m.hasRefusedMail {
+			switch {
+			case strings.HasPrefix(lines[2], "Subject: Check your edits") != m.listsNotices:
+			case m.hasRefusedMail:
 				m.mails = append(m.mails, recipient+" "+lines[2])
-			} else {
+			default:
 				m.hasRefusedMail, reply = true, "451 try again"
 			}
 			m.mu.Unlock()
@@ -55,7 +60,11 @@ func (m *mailbox) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	var message notify.Message
-	if json.NewDecoder(request.Body).Decode(&message) != nil || !m.hasRefusedPost {
+	err := json.NewDecoder(request.Body).Decode(&message)
+	if err == nil && (len(message.Notices) > 0) != m.listsNotices {
+		return
+	}
+	if err != nil || !m.hasRefusedPost {
 		m.hasRefusedPost = true
 		writer.WriteHeader(http.StatusBadGateway)
 		return
@@ -131,14 +140,17 @@ func TestBothAuthorsAreToldOnce(t *testing.T) {
 	require.Equal(t, expectedMails, mails)
 }
 
-func (f *fixture) countSentAuthorClaims() (claimCount int) {
+// countSentAuthorClaims counts those for conflict copies, whose IDs end with the index of an author.
+func (f *fixture) countSentAuthorClaims() int { return f.countSentClaims(`-(email|webhook)-[01]$`) }
+
+func (f *fixture) countSentClaims(keyPattern string) (claimCount int) {
 	bucket := f.openBucket()
 	page, err := bucket.List(f.t.Context(), objectstore.ListOptions{Prefix: ".sitefs/alerts/"})
 	require.NoError(f.t, err)
 	for _, listed := range page.Objects {
 		object, err := bucket.Get(f.t.Context(), listed.Key, objectstore.GetOptions{})
 		require.NoError(f.t, err)
-		if strings.Contains(listed.Key, "-") && strings.Contains(string(object.Body), `"is_sent":true`) {
+		if regexp.MustCompile(keyPattern).MatchString(listed.Key) && strings.Contains(string(object.Body), `"is_sent":true`) {
 			claimCount++
 		}
 	}

@@ -24,7 +24,7 @@ func overwriteAmbiguously(alice, mallory workstation, path, suffix string) strin
 }
 
 func TestAuthorIsToldOfNoticesOnceForEachFile(t *testing.T) {
-	var received mailbox
+	received := mailbox{listsNotices: true}
 	f := newMessageFixture(t, &received)
 	alice, mallory := f.connect(0, "alice"), f.connect(1, "mallory")
 	// Mallory's later saves may lack Alice's too, which is not the subject.
@@ -45,7 +45,7 @@ func TestAuthorIsToldOfNoticesOnceForEachFile(t *testing.T) {
 	mallory.waitForContent("final", "based on either")
 	overwriteAmbiguously(alice, mallory, "final", " again")
 	const expectedClaimCount = 2 * 2 // Notices and channels.
-	f.waitUntil("claims that are marked as sent", func() bool { return f.countSentAuthorClaims() >= expectedClaimCount })
+	f.waitUntil("claims that are marked as sent", func() bool { return f.countSentClaims(`-(email|webhook)-..+$`) >= expectedClaimCount })
 	f.Apply(cluster.Kill, "site01")
 	f.Apply(cluster.Start, "site01")
 	f.cutOffSave(f.connectRaw(0, "alice"), "other", "half")

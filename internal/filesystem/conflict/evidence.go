@@ -179,7 +179,7 @@ type PatchEvidence struct {
 	// IsBesideWriter is set if another device has saved the file while the handle was open.
 	IsBesideWriter bool
 	// IsLocalVersion is set if a device of this office wrote the version that the handle was opened on, and each one that
-	// the device has patched since its load.
+	// the device has patched since its load, unless the patch overwrites another office's change beneath those.
 	IsLocalVersion bool
 }
 

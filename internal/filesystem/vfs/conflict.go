@@ -21,6 +21,7 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 		err = t.applyCheck(&check)
 	}
 	if err == nil {
+		t.protectEvictedBase(&check)
 		err = t.protectFileStreams(&check)
 	}
 	if err == nil {
@@ -76,6 +77,9 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	}
 	saved := &snapshot{version: version, localSaveTime: v.now().UnixNano()}
 	state := &record.NameState{LocalSaveId: version.SaveId, LocalSaveTime: saved.localSaveTime, Served: version}
+	if state.ReplacedRemote, err = t.findReplacedRemote(save.key, save.shown.Version); err != nil {
+		return nil, err
+	}
 	if err := t.inheritArrival(&check, state); err != nil {
 		return nil, err
 	}

@@ -37,6 +37,8 @@ type saveCheck struct {
 	series *record.WriteSeries
 	// rewritten is that base, if replaced is only an intermediate state of the series.
 	rewritten *record.Version
+	// evictedBase is set instead of rewritten if the content of that base has left this gateway.
+	evictedBase *record.Version
 	// isRewrite is set if the series has replaced most of rewritten.
 	isRewrite bool
 	// source describes incoming at sourceKey, for a rename.

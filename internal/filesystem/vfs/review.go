@@ -138,6 +138,9 @@ func (v *Volume) runReview(ctx context.Context, saveID uint64) (isDone bool) {
 }
 
 func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) error {
+	if review.CopiesStoredVersion {
+		return v.copyStoredVersion(ctx, review)
+	}
 	found, err := v.selectReviewedRecord(ctx, review)
 	if err != nil {
 		return err

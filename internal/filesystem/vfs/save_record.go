@@ -134,7 +134,18 @@ func (check *saveCheck) classifyUnwrittenData() conflict.Verdict {
 	if !check.evidence.KeepsOtherBytes && !mayBeUnfinished || namespace.DataSize(check.replaced.version) == 0 {
 		return conflict.VerdictCurrent
 	}
-	return conflict.ClassifyBase(check.evidence.BaseEvidence)
+	verdict := conflict.ClassifyBase(check.evidence.BaseEvidence)
+	if check.evidence.Handle != conflict.HandleShared {
+		return verdict
+	}
+	// Such a handle reads other devices' flushes, which no load record names.
+	switch unwritten := decodeRanges(check.draft.OverwrittenRanges).listGaps(0, namespace.DataSize(check.incoming)); {
+	case len(unwritten) == 0:
+		return conflict.VerdictCurrent
+	case len(unwritten.subtract(decodeRanges(check.draft.ReadRanges))) == 0:
+		return min(verdict, conflict.VerdictAmbiguous)
+	}
+	return verdict
 }
 
 // deriveRenameRecord returns the record at the destination of a rename of data that the device did not write.

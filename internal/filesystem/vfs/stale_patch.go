@@ -80,6 +80,11 @@ func (t *transaction) describeWrites(check *saveCheck) (err error) {
 		OverwritesUnreadData:   len(listUnreadRanges(draft).clip(size)) > 0,
 		IsLocalVersion:         t.volume.isLocalVersion(check.found, cmp.Or(draft.FirstBase, check.getOriginal())),
 	}
+	if evidence.Patch.IsLocalVersion && evidence.Patch.OverwritesUnreadData && check.isPartial() && check.found.state == conflict.RecordOther {
+		overwritesRemoteChange, err := t.overwritesRemoteChange(check)
+		evidence.Patch.IsLocalVersion = !overwritesRemoteChange
+		return err
+	}
 	return nil
 }
 
@@ -134,6 +139,9 @@ func (t *transaction) extendSeries(check *saveCheck, written rangeSet) error {
 	if continuesSeries {
 		earlier := check.found.Record.Series
 		base, check.rewritten = earlier.Base, t.retainEarlierVersion(earlier.Base, replaced.Name)
+		if check.rewritten == nil {
+			check.evictedBase = base
+		}
 		for _, r := range decodeRanges(earlier.Ranges) {
 			unread.add(r.start, r.end)
 		}

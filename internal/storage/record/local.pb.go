@@ -101,6 +101,8 @@ type NameState struct {
 	// unopened_count is 4 or more if the name has no subscription. Only df049876 sets unopened_data_id.
 	UnopenedCount  uint32 `protobuf:"varint,72,opt,name=unopened_count,json=unopenedCount,proto3" json:"unopened_count,omitempty"`
 	UnopenedDataId uint64 `protobuf:"fixed64,73,opt,name=unopened_data_id,json=unopenedDataId,proto3" json:"unopened_data_id,omitempty"`
+	// The IDs, time and content of the last version from another office that a local save has replaced.
+	ReplacedRemote *Version `protobuf:"bytes,170,opt,name=replaced_remote,json=replacedRemote,proto3" json:"replaced_remote,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *NameState) GetUnopenedDataId() uint64 {
 		return x.UnopenedDataId
 	}
 	return 0
+}
+
+func (x *NameState) GetReplacedRemote() *Version {
+	if x != nil {
+		return x.ReplacedRemote
+	}
+	return nil
 }
 
 // BaseLoss says that this disk replaced another, whose load records it lacks.
@@ -854,9 +863,11 @@ type SaveReview struct {
 	// The keys in the path table of the directory's path at the save. It may have been replaced since.
 	PathHashes []uint64 `protobuf:"fixed64,120,rep,packed,name=path_hashes,json=pathHashes,proto3" json:"path_hashes,omitempty"`
 	// When the review began to wait for an import of load records, in Unix nanoseconds.
-	Time          int64 `protobuf:"varint,121,opt,name=time,proto3" json:"time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Time int64 `protobuf:"varint,121,opt,name=time,proto3" json:"time,omitempty"`
+	// The save has diverged from replaced, whose content is no longer on this gateway. Its stored form needs a conflict copy.
+	CopiesStoredVersion bool `protobuf:"varint,170,opt,name=copies_stored_version,json=copiesStoredVersion,proto3" json:"copies_stored_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SaveReview) Reset() {
@@ -992,6 +1003,13 @@ func (x *SaveReview) GetTime() int64 {
 		return x.Time
 	}
 	return 0
+}
+
+func (x *SaveReview) GetCopiesStoredVersion() bool {
+	if x != nil {
+		return x.CopiesStoredVersion
+	}
+	return false
 }
 
 // DirectoryAlias keeps the old name of a remotely renamed directory usable.
@@ -1359,7 +1377,7 @@ const file_local_proto_rawDesc = "" +
 	"\x0eClientIdentity\x12\x12\n" +
 	"\x04guid\x18\x01 \x01(\fR\x04guid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xa3\x03\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xe5\x03\n" +
 	"\tNameState\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\"\n" +
 	"\rlocal_save_id\x18\x02 \x01(\x06R\vlocalSaveId\x12.\n" +
@@ -1370,7 +1388,8 @@ const file_local_proto_rawDesc = "" +
 	"\frecent_until\x18\x06 \x01(\x03R\vrecentUntil\x12&\n" +
 	"\x0flocal_save_time\x18\b \x01(\x03R\rlocalSaveTime\x12%\n" +
 	"\x0eunopened_count\x18H \x01(\rR\runopenedCount\x12(\n" +
-	"\x10unopened_data_id\x18I \x01(\x06R\x0eunopenedDataIdJ\x04\b\x03\x10\x04J\x04\b\t\x10\n" +
+	"\x10unopened_data_id\x18I \x01(\x06R\x0eunopenedDataId\x12@\n" +
+	"\x0freplaced_remote\x18\xaa\x01 \x01(\v2\x16.sitefs.record.VersionR\x0ereplacedRemoteJ\x04\b\x03\x10\x04J\x04\b\t\x10\n" +
 	"\"B\n" +
 	"\bBaseLoss\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\"\n" +
@@ -1432,7 +1451,7 @@ const file_local_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vclient_guid\x18\x04 \x01(\fR\n" +
 	"clientGuid\x12$\n" +
-	"\x0eearly_save_ids\x18\x05 \x03(\x06R\fearlySaveIds\"\xc7\x04\n" +
+	"\x0eearly_save_ids\x18\x05 \x03(\x06R\fearlySaveIds\"\xfc\x04\n" +
 	"\n" +
 	"SaveReview\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12!\n" +
@@ -1454,7 +1473,8 @@ const file_local_proto_rawDesc = "" +
 	"wasCurrent\x12\x1f\n" +
 	"\vpath_hashes\x18x \x03(\x06R\n" +
 	"pathHashes\x12\x12\n" +
-	"\x04time\x18y \x01(\x03R\x04time\"\x8f\x02\n" +
+	"\x04time\x18y \x01(\x03R\x04time\x123\n" +
+	"\x15copies_stored_version\x18\xaa\x01 \x01(\bR\x13copiesStoredVersion\"\x8f\x02\n" +
 	"\x0eDirectoryAlias\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
@@ -1520,29 +1540,30 @@ var file_local_proto_goTypes = []any{
 }
 var file_local_proto_depIdxs = []int32{
 	14, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
-	0,  // 1: sitefs.record.HeldLock.client:type_name -> sitefs.record.ClientIdentity
-	14, // 2: sitefs.record.Draft.version:type_name -> sitefs.record.Version
-	0,  // 3: sitefs.record.Draft.client:type_name -> sitefs.record.ClientIdentity
-	14, // 4: sitefs.record.Draft.base:type_name -> sitefs.record.Version
-	14, // 5: sitefs.record.Draft.first_base:type_name -> sitefs.record.Version
-	14, // 6: sitefs.record.Draft.rewritten_base:type_name -> sitefs.record.Version
-	6,  // 7: sitefs.record.Draft.stream_writes:type_name -> sitefs.record.StreamWrite
-	0,  // 8: sitefs.record.StreamWrite.client:type_name -> sitefs.record.ClientIdentity
-	0,  // 9: sitefs.record.SaveReview.client:type_name -> sitefs.record.ClientIdentity
-	14, // 10: sitefs.record.SaveReview.saved:type_name -> sitefs.record.Version
-	14, // 11: sitefs.record.SaveReview.replaced:type_name -> sitefs.record.Version
-	15, // 12: sitefs.record.SaveReview.record:type_name -> sitefs.record.LoadRecord
-	0,  // 13: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
-	10, // 14: sitefs.record.DirectoryAlias.open_files:type_name -> sitefs.record.AliasOpenFile
-	0,  // 15: sitefs.record.AliasOpenFile.client:type_name -> sitefs.record.ClientIdentity
-	16, // 16: sitefs.record.Pin.former_name:type_name -> sitefs.record.FileName
-	12, // 17: sitefs.record.Pin.reservations:type_name -> sitefs.record.PinReservation
-	11, // 18: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 1: sitefs.record.NameState.replaced_remote:type_name -> sitefs.record.Version
+	0,  // 2: sitefs.record.HeldLock.client:type_name -> sitefs.record.ClientIdentity
+	14, // 3: sitefs.record.Draft.version:type_name -> sitefs.record.Version
+	0,  // 4: sitefs.record.Draft.client:type_name -> sitefs.record.ClientIdentity
+	14, // 5: sitefs.record.Draft.base:type_name -> sitefs.record.Version
+	14, // 6: sitefs.record.Draft.first_base:type_name -> sitefs.record.Version
+	14, // 7: sitefs.record.Draft.rewritten_base:type_name -> sitefs.record.Version
+	6,  // 8: sitefs.record.Draft.stream_writes:type_name -> sitefs.record.StreamWrite
+	0,  // 9: sitefs.record.StreamWrite.client:type_name -> sitefs.record.ClientIdentity
+	0,  // 10: sitefs.record.SaveReview.client:type_name -> sitefs.record.ClientIdentity
+	14, // 11: sitefs.record.SaveReview.saved:type_name -> sitefs.record.Version
+	14, // 12: sitefs.record.SaveReview.replaced:type_name -> sitefs.record.Version
+	15, // 13: sitefs.record.SaveReview.record:type_name -> sitefs.record.LoadRecord
+	0,  // 14: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
+	10, // 15: sitefs.record.DirectoryAlias.open_files:type_name -> sitefs.record.AliasOpenFile
+	0,  // 16: sitefs.record.AliasOpenFile.client:type_name -> sitefs.record.ClientIdentity
+	16, // 17: sitefs.record.Pin.former_name:type_name -> sitefs.record.FileName
+	12, // 18: sitefs.record.Pin.reservations:type_name -> sitefs.record.PinReservation
+	11, // 19: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_local_proto_init() }
