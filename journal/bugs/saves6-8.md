@@ -9,3 +9,4 @@
 - **Later fix:** Any read prevented the rebase. Now only a lock or a read of a change does, and the loaded version with the writes is then a conflict copy. If that version is not cached, the editor's document still has no file. Test: `TestEveryStaleSaveIsKept` and `test/regression/run.py saves6-8`. See [proof for stale saves](../stale-save-proof.md).
 - **Later fix:** If the loaded version is not cached, it is fetched after the acknowledgement, also after an outage, and the editor's document becomes a conflict copy. The name then has the mix, and a restart before that fetch leaves no copy.
   The cost is that download. `TestStaleIncrementOfEvictedVersionKeepsItsDocument` failed before. After both a lock and a read of a change, the requests are a database's, so no copy is made.
+  An increment without a lock gets that copy too if the colleague's version is not cached.

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/storage/record"
@@ -71,6 +72,9 @@ func (v *Volume) runLateRebase(ctx context.Context, task lateRebase) (err error)
 		return err
 	}
 	defer v.config.Cache.Release(content)
+	if v.findOrigin(ctx, &comparison{saved: contentPrefix{content, patch.size}, newer: patch.saved}) == conflict.OriginNewer {
+		return nil // The patch has covered every change, so the name has this document.
+	}
 	kept := task.kept
 	kept.version = proto.CloneOf(kept.version)
 	kept.version.Content = content

@@ -40,7 +40,9 @@ func (h *fileHandle) keepMixedSaves(ctx context.Context) error {
 // version, so it goes on top of that. The device's view with the same writes becomes a conflict copy, or a cut-off save if the
 // handle has read only unchanged bytes. It can fail like getOrigin.
 func (t *transaction) keepUnrebasedPatch(check *saveCheck) error {
-	isStalePatch := check.Verdict == conflict.VerdictDiverged && check.origins[conflict.CompareWrittenRanges] == conflict.OriginOlder
+	origin, isCompared := check.origins[conflict.CompareWrittenRanges]
+	isUncachedIncrement := isCompared && origin == conflict.OriginUnknown && check.evidence.Patch.IsIncrement && !check.evidence.Patch.IsLocked
+	isStalePatch := check.Verdict == conflict.VerdictDiverged && (origin == conflict.OriginOlder || isUncachedIncrement)
 	if !isStalePatch || check.Rebases || check.rebased != nil || check.evidence.Patch.IsBesideWriter {
 		return nil
 	}
