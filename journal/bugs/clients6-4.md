@@ -7,3 +7,4 @@
 - **Costs and limits:** Only the 6.1 kernel was tested. With one that omitted the FLUSH and truncation, the first `fsync` of that one overwrite would not be durable. Its writes would still count as unflushed, so a reopen after a second failure would fail.
 - **Regression, fixed:** Once handles survived a kill, none was lost, so the FLUSH saved the block again. The loss was never the cause: the overwrite discards the earlier writes of any handle of that cache. The rule now also covers an open one, and ends at the truncation.
 - **Tests:** `TestTruncatingOpenDoesNotFlushCachedWritesOfOpenHandle`, `TestTruncatingOpenDoesNotFlushCachedWritesOfLostHandle`, `test/regression/run.py clients6-4`.
+- **Expected failure:** `linux_client/overwrite_without_flush_of_open_loses_first_fsync.py` shows what remains.

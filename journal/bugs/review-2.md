@@ -8,3 +8,4 @@
 - **Later fix:** A FLUSH now follows the truncation too. If the save goes on, its whole content is [reported](../interleaved-saves.md). `TestRules` has both cases. A write at the old end still leaves zeros before the rows.
 - **Tried and undone:** Following the truncation at a write at the old end too. The log then gets a file server's result, `00000A` in place of `0000AA`. But a growing save that writes its header last begins with the same requests:
   `A:write 4 6, B:resize 0, B:close, A:write 6 8, A:write 0 4, A:close` changed from the whole `AAAAAAAA` to `AAAA00AA`, with the whole save only reported. Today's result loses no byte, so it stays.
+- **Expected failure:** `open_files/write_at_old_end_brings_back_emptied_rows.py` shows what remains.

@@ -6,3 +6,4 @@
 - **Fix:** After a read, only writes that start at the loaded end are applied to the loaded version. Otherwise that document is a cut-off save, as at df049876.
 - **Cost:** The replaced version still gets a needless copy. By the code, a handle that reads nothing still reverts the name, as at df049876.
 - **Test:** `test/regression/run.py saves9-8` and `stale_patches.txt`.
+- **Expected failure:** `databases_and_logs/record_edit_without_read_reverts_file.py` shows what remains.

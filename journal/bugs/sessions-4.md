@@ -7,3 +7,4 @@
 - **Limits:** The mixed version remains as a surplus copy.
 - **Tests:** `TestSimultaneousWritesInPlace`, `test/regression/run.py sessions-4`.
 - **Second fix:** The same now holds for a named stream, with no measured cost. `open_files/third_save_hides_stale_stream_flush.py` failed before.
+- **Expected failure:** `open_files/third_save_leaves_mixed_copy_of_stale_flush.py` shows what remains.

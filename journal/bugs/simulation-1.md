@@ -1,6 +1,6 @@
 # simulation-1 and later: finds of the simulated SMB clients
 
-- **Found by:** [`simulate --smb`](../simulation-of-smb-clients.md). No real client was used, and none has a script. Any change of the product changes what a seed does, so the rows give the requests.
+- **Found by:** [`simulate --smb`](../simulation-of-smb-clients.md). No real client was used. Any change of the product changes what a seed does, so the rows give the requests.
 
 | ID | Requests | Result | Fix |
 |---|---|---|---|
@@ -8,3 +8,5 @@
 | simulation-2 | Linux closes a writable descriptor while it is disconnected, so it neither reclaims nor closes the handle. A colleague empties the file, and Linux opens it for reading | The reader shares the orphan's session, and reads the empty file | [Fixed](../readers-beside-writers.md) |
 | simulation-3 | Two devices empty a file, and one reads it. Then each saves whole | A further conflict copy holds only the first write of one save | Not tried |
 | simulation-4 | Linux overwrites a file, a colleague writes it, and Linux then sends the FLUSH of its `open` | An empty version is stored. The colleague's save is a conflict copy | [Fixed](../failed-smb-seeds.md), and so is a replay of that FLUSH |
+
+`macos_client/macos_upgraded_handle_reads_unfinished_save.py` shows what remains of simulation-1, as an expected failure.

@@ -19,8 +19,8 @@ class Channel(Client):
 
     header_flags = 0
 
-    def __init__(self, server, primary=None):
-        self.guid, self.session_id, self.tree_id = (primary.guid, primary.session_id, primary.tree_id) if primary else (os.urandom(16), 0, 0)
+    def __init__(self, server, primary=None, guid=None):
+        self.guid, self.session_id, self.tree_id = (primary.guid, primary.session_id, primary.tree_id) if primary else (guid or os.urandom(16), 0, 0)
         self.socket = socket.create_connection(("127.0.0.1", server.ports[0]))
         self.send_lock, self.replies, self.leases, self.message_id, self.signing_key = threading.Lock(), {}, {}, 0, None
         session_id, self.session_id = self.session_id, 0

@@ -23,8 +23,10 @@ import (
 
 const (
 	handleRecordVersion = 1
-	// maxRecordedLockCount bounds the cost of a LOCK request. An open with more locks has no record meanwhile.
+	// maxRecordedLockCount bounds the cost of a LOCK request. An open with more locks has no record from a change until
+	// largeRecordDelay has passed, or the server stops.
 	maxRecordedLockCount = 256
+	largeRecordDelay     = time.Second
 )
 
 // handleRecord is what SMB adds to a vfs handle. Its encoding is JSON, so the field names are part of the format.
@@ -57,6 +59,8 @@ type handleRecord struct {
 	Locks         []rangelock.Lock `json:",omitzero"`
 	LockSequences []byte           `json:",omitzero"`
 	ResumeKey     *resumeKey       `json:",omitzero"`
+	// RecentAppends is open.recentAppends.
+	RecentAppends []byte `json:",omitzero"`
 	// FileDeleter and StreamDeleter are set while that delete is pending.
 	FileDeleter, StreamDeleter *vfs.Client `json:",omitzero"`
 
@@ -66,9 +70,8 @@ type handleRecord struct {
 }
 
 // buildRecord returns nil if o cannot outlive the process. The caller holds node.mu.
-func (o *open) buildRecord() *handleRecord {
-	locks := o.stream.locks.ListLocks(o.id.Persistent)
-	if len(locks) > maxRecordedLockCount || o.guard != nil && !o.guard.isLifted {
+func (o *open) buildRecord(locks []rangelock.Lock) *handleRecord {
+	if o.guard != nil && !o.guard.isLifted {
 		return nil
 	}
 	record := &handleRecord{
@@ -78,7 +81,7 @@ func (o *open) buildRecord() *handleRecord {
 		IsPersistent: o.durable.isPersistent, Locks: locks, FileDeleter: o.node.unnamed.getDeleter(), StreamDeleter: o.stream.getDeleter(),
 		DeleteOnClose: o.deleteOnClose, HasBackupIntent: o.hasBackupIntent, MayOverwrite: o.mayOverwrite, IsLinux: o.isLinux,
 		WasCreated: o.wasCreated, WasOverwritten: o.wasOverwritten, MustSendClose: o.mustSendClose,
-		HasEmptied: o.hasEmptied.Load(), KeepsChangeTime: o.keepsChangeTime.Load(), ResumeKey: o.resumeKey,
+		HasEmptied: o.hasEmptied.Load(), KeepsChangeTime: o.keepsChangeTime.Load(), ResumeKey: o.resumeKey, RecentAppends: slices.Clone(o.recentAppends),
 	}
 	if o.leaseKey.isSet {
 		record.LeaseKey = o.leaseKey.key[:]
@@ -102,7 +105,17 @@ func (s *stream) getDeleter() *vfs.Client {
 }
 
 // storeRecord brings the stored record of o up to date. It fails only if an outdated record remains.
-func (s *Server) storeRecord(o *open) error {
+func (s *Server) storeRecord(o *open) error { return s.storeLimitedRecord(o, maxRecordedLockCount) }
+
+// storeDelayedRecord stores the record that o has too many locks to store with each request, if there is one.
+func (s *Server) storeDelayedRecord(o *open) {
+	if o.isRecordDelayed.Swap(false) {
+		_ = s.storeLimitedRecord(o, maxLocksPerStream) // It has no earlier record that could remain.
+	}
+}
+
+// storeLimitedRecord is storeRecord, which it delays if o has more than maxLockCount locks.
+func (s *Server) storeLimitedRecord(o *open, maxLockCount int) error {
 	handle, isReclaimable := o.handle.(vfs.ReclaimableHandle)
 	if !isReclaimable {
 		return nil
@@ -114,7 +127,12 @@ func (s *Server) storeRecord(o *open) error {
 		o.node.mu.Unlock()
 		return nil
 	}
-	record := o.buildRecord()
+	var record *handleRecord
+	if locks := o.stream.locks.ListLocks(o.id.Persistent); len(locks) <= maxLockCount {
+		record = o.buildRecord(locks)
+	} else if !o.isRecordDelayed.Swap(true) {
+		s.startTimer(largeRecordDelay, func() { s.startTask(func() { s.storeDelayedRecord(o) }) })
+	}
 	o.node.mu.Unlock()
 	if record != nil {
 		record.Path = o.handle.Path()
@@ -291,7 +309,7 @@ func (r *handleRecord) buildOpen(recovered vfs.RecoveredHandle) *open {
 		id: r.ID, handle: recovered.Handle, share: &r.Share, client: recovered.Client, token: security.NewToken(r.UserName, security.SID(r.UserSID), ""),
 		access: r.Access, shareAccess: r.ShareAccess, isNamedStream: r.Stream != "", openedAt: r.OpenedAt, requestedPath: r.ClientPath,
 		deleteOnClose: r.DeleteOnClose, hasBackupIntent: r.HasBackupIntent, mayOverwrite: r.MayOverwrite, isLinux: r.IsLinux,
-		wasCreated: r.WasCreated, wasOverwritten: r.WasOverwritten, mustSendClose: r.MustSendClose, hasRecord: true,
+		wasCreated: r.WasCreated, wasOverwritten: r.WasOverwritten, mustSendClose: r.MustSendClose, hasRecord: true, recentAppends: r.RecentAppends,
 		durable: &durableState{isGranted: true, isPersistent: r.IsPersistent, isRestored: true, appInstanceID: r.AppInstanceID, action: r.CreateAction, timeout: r.Timeout},
 	}
 	o.mode.Store(r.Mode)

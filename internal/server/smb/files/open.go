@@ -114,9 +114,11 @@ type open struct {
 	// openedSequence is node.writeSequence at the end of CREATE.
 	openedSequence uint64
 
-	// recentAppends is guarded by node.metadataMu.
-	recentAppends []appendDigest
+	// recentAppends has the digests of the last appends, oldest first. It changes under node.metadataMu and node.mu.
+	recentAppends []byte
 
+	// isRecordDelayed is set until storeDelayedRecord.
+	isRecordDelayed atomic.Bool
 	// recordMu orders the calls of storeRecord, and guards hasRecord. It is taken before node.mu.
 	recordMu  platform.TaskMutex
 	hasRecord bool

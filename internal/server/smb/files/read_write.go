@@ -144,7 +144,7 @@ func (s *Server) writeData(ctx context.Context, o *open, data []byte, offset uin
 		}
 		defer func() {
 			if status == wire.StatusSuccess && !o.mayOverwrite {
-				o.rememberAppend(data, offset)
+				s.rememberAppend(o, data, offset)
 			}
 		}()
 	}

@@ -17,13 +17,13 @@ import (
 func TestEveryFieldOfOpenHasRecoveryRule(t *testing.T) {
 	statefields.Check(t, map[string]statefields.Fields{"files.open": {
 		Recorded: "id handle share client token access shareAccess leaseKey hasBackupIntent isLinux mayOverwrite openedAt mode hasEmptied " +
-			"keepsChangeTime requestedPath lockSequences deleteOnClose wasCreated wasOverwritten mustSendClose lease durable stream resumeKey",
+			"keepsChangeTime requestedPath lockSequences deleteOnClose wasCreated wasOverwritten mustSendClose lease durable stream resumeKey recentAppends",
 		Derived: "node isDirectory isNamedStream memory requestCount idle hasUnreportedWrite mayHaveUnsentPages tree state index isPinned " +
 			"isSuperseded isModified hasWritten writeRecord machineRecord lastWriteSequence openedSequence recordMu hasRecord cursorMu",
 		Refusing: "isHistory guard",
 		// A client repeats these after any reconnect, or they only spare work or an error, or keep a cache for longer.
 		Reset: "unleased lateCloseDeadline position hasFlushedBytes isArchiveChecked hasRead readByteCount isRetired watcher hasLeftCache precedesSave " +
-			"recentAppends mayFlushLostWrites search extendedAttributeIndex",
+			"isRecordDelayed mayFlushLostWrites search extendedAttributeIndex",
 	}}, nil, reflect.TypeFor[open]())
 }
 

@@ -114,6 +114,9 @@ func (s *Server) stop(keepsRecordedOpens bool) {
 	s.tasksMu.Unlock()
 	_ = s.tasks.Wait() // No task returns an error.
 	for _, o := range s.nodes.listOpens() {
+		if keepsRecordedOpens {
+			s.storeDelayedRecord(o)
+		}
 		if !keepsRecordedOpens || !o.isRecorded() {
 			s.abortOpen(o)
 		}
