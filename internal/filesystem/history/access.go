@@ -118,7 +118,7 @@ type successorSearch struct {
 	*Reader
 	successors []Successor
 	start      Version
-	// replacement is the version that follows start at its name, or nil.
+	// replacement is the version that has replaced or deleted start, also under a later name, or nil.
 	replacement *record.Version
 	// hasFile holds the result of visitName for each visited name.
 	hasFile map[namespace.Key]bool
@@ -159,6 +159,8 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 	hasFile = slices.ContainsFunc(versions, func(version *record.Version) bool { return namespace.GetLastLive(version) != nil })
 	if isStartName := len(s.hasFile) == 0; isStartName {
 		s.replacement = findReplacement(versions, s.start.Version)
+	} else if index := slices.IndexFunc(versions, s.hasStartContent); s.replacement == nil && index >= 0 { // A rename has brought it here.
+		s.replacement = findReplacement(versions[index:], s.start.Version)
 	}
 	s.hasFile[key] = hasFile
 	for index, version := range versions {
@@ -182,6 +184,11 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 		}
 	}
 	return hasFile, nil
+}
+
+// hasStartContent reports whether version, or the one that it deletes, has the content of s.start.
+func (s *successorSearch) hasStartContent(version *record.Version) bool {
+	return namespace.HaveSameContent(namespace.GetLastLive(version), s.start.Version)
 }
 
 // findReplacement returns the first of versions, oldest first, that replaced or deleted version, or nil.

@@ -178,15 +178,16 @@ func (r *Reader) restrictToReaders(descriptor []byte, directoryID uint64, remova
 		if err != nil {
 			return nil, err
 		}
-		descriptor = merge.Restrict(descriptor, limit)
+		// An entry for all users in limit covers every trustee.
+		descriptor = merge.RemoveLostRights(merge.Restrict(descriptor, limit), directory.metadata, directory.stamp)
 	}
 	return descriptor, nil
 }
 
-// revokingDirectory holds the descriptor of a directory, and the rights that each trustee has lost there.
+// revokingDirectory describes a directory that has had a revocation after stamp.
 type revokingDirectory struct {
-	descriptor []byte
-	lostMasks  map[security.SID]uint32
+	metadata *record.Metadata
+	stamp    int64
 }
 
 // listRevokingDirectories returns the directories on the path of directoryID that have lost a right since
@@ -203,7 +204,7 @@ func listRevokingDirectories(view *replica.View, directoryID uint64, removalTime
 			directories = nil // Access needs no rights on the directories above.
 		}
 		if hasRevocationAfter(ancestor.Metadata, removalTime) {
-			directories = append(directories, revokingDirectory{stored, merge.ListLostWriteRights(ancestor.Metadata, removalTime)})
+			directories = append(directories, revokingDirectory{ancestor.Metadata, removalTime})
 		}
 		if !ancestor.IsRemoved {
 			liveID = ancestor.Id
@@ -216,7 +217,7 @@ func listRevokingDirectories(view *replica.View, directoryID uint64, removalTime
 		liveID = node.Directory.GetId()
 		if live := node.Directory.GetMetadata(); len(live.GetSecurityDescriptor()) > 0 && !merge.HaveSameDACL(live, ancestor.Metadata) {
 			replacement := merge.Derive(live, &record.Metadata{SecurityDescriptor: ancestor.Metadata.GetSecurityDescriptor()}, 1)
-			directories = append(directories, revokingDirectory{live.SecurityDescriptor, merge.ListLostWriteRights(replacement, 0)})
+			directories = append(directories, revokingDirectory{replacement, 0})
 		}
 	}
 	return directories, nil
@@ -231,21 +232,22 @@ func hasRevocationAfter(metadata *record.Metadata, stamp int64) bool {
 // rights that they have lost there.
 func newReaderLimit(descriptor []byte, directory revokingDirectory) ([]byte, error) {
 	limit, limitErr := security.ParseDescriptor(descriptor)
-	parent, parentErr := security.ParseDescriptor(directory.descriptor)
+	parent, parentErr := security.ParseDescriptor(directory.metadata.SecurityDescriptor)
 	if err := errors.Join(limitErr, parentErr); err != nil || parent.DACL == nil {
 		return descriptor, err
 	}
 	const inheritFlags = security.ACEObjectInherit | security.ACEContainerInherit | security.ACEInherited
 	limit.DACL = &security.ACL{Entries: []security.ACE{{Flags: inheritFlags, Mask: math.MaxUint32, SID: security.CreatorOwner}}}
+	lostMasks := merge.ListLostWriteRights(directory.metadata, directory.stamp)
 	for _, entry := range parent.DACL.Entries {
 		var mask uint32
 		if entry.Flags&security.ACEInheritOnly == 0 && entry.Mask&security.FileReadData != 0 {
 			mask = security.FileAllAccess
 		}
 		if entry.Type == security.ACEAllow {
-			mask &^= directory.lostMasks[entry.SID]
+			mask &^= lostMasks[entry.SID]
 		} else if entry.Flags&security.ACEObjectInherit != 0 {
-			mask |= security.MapGenericRights(entry.Mask) & directory.lostMasks[entry.SID]
+			mask |= security.MapGenericRights(entry.Mask) & lostMasks[entry.SID]
 		}
 		if mask != 0 {
 			limit.DACL.Entries = append(limit.DACL.Entries, security.ACE{Type: entry.Type, Flags: inheritFlags, Mask: mask, SID: entry.SID})

@@ -201,8 +201,10 @@ func compareCanonically(a, b security.ACE) int {
 
 // isUniversal reports whether every token contains sid.
 func isUniversal(sid security.SID) bool {
-	return slices.Contains([]security.SID{security.Everyone, security.Network, security.AuthenticatedUsers, security.Users}, sid)
+	return slices.Contains(universalSIDs, sid)
 }
+
+var universalSIDs = []security.SID{security.Everyone, security.Network, security.AuthenticatedUsers, security.Users}
 
 // listGains returns, as entries, the rights that after allows or no longer denies in comparison with before.
 func listGains(before, after map[security.ACE]uint32) (gains []security.ACE) {

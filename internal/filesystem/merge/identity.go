@@ -24,8 +24,25 @@ func IsRecreated(version *record.Version, creationTime int64) bool {
 	return creationTime != 0 && version.GetMetadata().GetCreationTime() == creationTime && version.GetMovedFrom() == nil
 }
 
-// ListLineageIDs returns the documents whose revocations can reach the file of metadata, which may be nil: its own and,
-// if it began as a conflict copy, the one that was copied.
+// ListRevokingDocumentIDs returns the documents whose revocations can reach the file of metadata, which may be nil.
+func ListRevokingDocumentIDs(metadata *record.Metadata) []uint64 {
+	ids := ListLineageIDs(metadata)
+	if id := metadata.GetRestoredDocumentId(); id != 0 && !slices.Contains(ids, id) {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// NewRestoredOrigin returns the metadata from which restored, a new file with the content of the document of source, derives.
+// It lists the access changes of source, which therefore count as seen.
+func NewRestoredOrigin(restored, source *record.Metadata) *record.Metadata {
+	origin := CopyMetadata(restored)
+	origin.DocumentId, origin.RestoredDocumentId = 0, GetDocumentID(source)
+	copySecurity(origin, source)
+	return origin
+}
+
+// ListLineageIDs returns the document of metadata, which may be nil, and, if it began as a conflict copy, the one that was copied.
 func ListLineageIDs(metadata *record.Metadata) []uint64 {
 	return slices.DeleteFunc([]uint64{GetDocumentID(metadata), metadata.GetCopiedDocumentId()}, func(id uint64) bool { return id == 0 })
 }

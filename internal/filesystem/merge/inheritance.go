@@ -178,6 +178,44 @@ func ListLostWriteRights(directory *record.Metadata, stamp int64) map[security.S
 	return lostMasks
 }
 
+// RemoveLostRights returns encoded, the descriptor of something that left directory at stamp, with each trustee's own entries
+// reduced by the rights that this trustee has lost there since. A right stays if the directory passes it on to all users.
+func RemoveLostRights(encoded []byte, directory *record.Metadata, stamp int64) []byte {
+	descriptor, lostWriteMasks := parseDescriptor(encoded), ListLostWriteRights(directory, stamp)
+	if descriptor == nil || descriptor.DACL == nil || lostWriteMasks == nil {
+		return encoded
+	}
+	var universalMask uint32
+	isNamed := map[uint32]bool{}
+	for _, entry := range listEntries(parseDACL(directory.SecurityDescriptor)) {
+		isNamed[hashTrustee(entry.SID)] = true
+		if entry.Type == security.ACEAllow && entry.Flags&security.ACEObjectInherit != 0 && isUniversal(entry.SID) {
+			universalMask |= security.MapGenericRights(entry.Mask)
+		}
+	}
+	removedMasks := accessChanges(directory.AccessChanges).selectAfter(stamp).sumRights().lostByTrustee
+	var entries []security.ACE
+	for _, entry := range descriptor.DACL.Entries {
+		lostMask := lostWriteMasks[entry.SID]
+		if hash := hashTrustee(entry.SID); !isNamed[hash] {
+			if lostMask = removedMasks[hash]; getUnlistedStamp(directory) > stamp && entry.SID != descriptor.Owner {
+				lostMask = security.FileAllAccess
+			}
+		}
+		if lostMask &^= universalMask; entry.Type != security.ACEAllow || entry.Mask&lostMask == 0 {
+			entries = append(entries, entry)
+		} else if keptMask := entry.Mask &^ lostMask; keptMask != 0 || entry.SID == security.OwnerRights {
+			entries = append(entries, withMask(entry, keptMask))
+		}
+	}
+	reduced := &security.ACL{Revision: descriptor.DACL.Revision, Entries: entries}
+	if isSameACL(reduced, descriptor.DACL) {
+		return encoded
+	}
+	descriptor.DACL = reduced
+	return descriptor.Encode()
+}
+
 // KeepBranchAccess returns current, a later state of the document of base, for an edit of base. If current has a change of
 // access rights that is not meant for base, the descriptor is that of base, without what has been revoked since.
 func KeepBranchAccess(current, base *record.Metadata) *record.Metadata {

@@ -20,7 +20,7 @@ func CopyMetadata(metadata *record.Metadata) *record.Metadata {
 	copied := &record.Metadata{
 		FileId: metadata.GetFileId(), DocumentId: metadata.GetDocumentId(), BranchId: metadata.GetBranchId(),
 		CopiedDocumentId: metadata.GetCopiedDocumentId(), WinnerDocumentId: metadata.GetWinnerDocumentId(),
-		Inheritance: metadata.GetInheritance(), CreationSequence: metadata.GetCreationSequence(),
+		Inheritance: metadata.GetInheritance(), CreationSequence: metadata.GetCreationSequence(), RestoredDocumentId: metadata.GetRestoredDocumentId(),
 	}
 	CopyTimes(copied, metadata)
 	copyAttributes(copied, metadata)
@@ -121,6 +121,7 @@ func Includes(stored, change *record.Metadata) bool {
 func Derive(next, previous *record.Metadata, now int64) *record.Metadata {
 	derived := CopyMetadata(next)
 	derived.BranchId, derived.Inheritance = cmp.Or(derived.BranchId, previous.GetBranchId()), previous.GetInheritance()
+	derived.RestoredDocumentId = previous.GetRestoredDocumentId()
 	copyAttributes(derived, previous)
 	copySecurity(derived, previous)
 	derived.Attributes = next.GetAttributes()

@@ -33,7 +33,7 @@ func removeLaterGrants(directory *record.Metadata, endTime int64) []byte {
 	}
 	entries, gainedMasks, touchedMasks := listEntries(descriptor.DACL), map[uint32]uint32{}, map[uint32]uint32{}
 	for _, change := range later {
-		lostByAllMask := accessChanges{change}.sumRights().lostByTrustee[allUsersHash]
+		lostByAllMask := sumRightsLostByAllUsers(change)
 		for _, rights := range change.GetRights() {
 			// A right that was lost first, or that all users had, was there at endTime.
 			gainedMasks[rights.GetEntryHash()] |= rights.GetGainedMask() &^ touchedMasks[rights.GetEntryHash()] &^ lostByAllMask
@@ -56,6 +56,19 @@ func removeLaterGrants(directory *record.Metadata, endTime int64) []byte {
 	descriptor.DACL = &security.ACL{Entries: append(entries, security.ACE{Flags: inheritFlags, SID: security.Administrators})}
 	encoded, _ := encodeDescriptor(*descriptor)
 	return encoded
+}
+
+// sumRightsLostByAllUsers returns the rights that change has taken from the entries that every user's files inherited.
+func sumRightsLostByAllUsers(change *record.AccessChange) (mask uint32) {
+	lostMasks := accessChanges{change}.sumRights().lostByEntry
+	for _, sid := range universalSIDs {
+		for flags := range uint8(2 * security.ACEInherited) {
+			if flags&security.ACEObjectInherit != 0 {
+				mask |= lostMasks[hashEntry(security.ACE{Flags: flags, SID: sid})]
+			}
+		}
+	}
+	return mask
 }
 
 // findGainStamps returns, by entry hash, the AccessChange.gain_stamps of the oldest of c that has any.

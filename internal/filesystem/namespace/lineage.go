@@ -28,7 +28,7 @@ func getLineageRule(state FileReader) merge.RevocationRule {
 // restrictByLineages returns metadata, that of version at one of names, without what has been revoked in its lineages by
 // anyone who did not see version.
 func restrictByLineages(state FileReader, names []Key, version *record.Version, metadata *record.Metadata) *record.Metadata {
-	for _, id := range merge.ListLineageIDs(metadata) {
+	for _, id := range merge.ListRevokingDocumentIDs(metadata) {
 		lineage := state.GetLineageRevocations(id)
 		if !merge.LineageRule.IsLacking(metadata, lineage.GetRevocations()) {
 			continue
@@ -67,8 +67,8 @@ func continuesMember(state FileReader, names []Key, version *record.Version) boo
 // updateLineages runs once the state has head, the version of an outcome, in place of old at key.
 func (a applier) updateLineages(key Key, old, head *record.Version) {
 	stored := a.GetEntry(key).Version
-	ids := merge.ListLineageIDs(stored.Metadata)
-	for _, id := range merge.ListLineageIDs(old.GetMetadata()) {
+	ids := merge.ListRevokingDocumentIDs(stored.Metadata)
+	for _, id := range merge.ListRevokingDocumentIDs(old.GetMetadata()) {
 		if !slices.Contains(ids, id) {
 			a.SetLineageMember(id, key, false)
 		}
@@ -117,7 +117,7 @@ func (a applier) shareRevocations(key Key, metadata *record.Metadata, site strin
 	a.PutLineage(id, lineage)
 	for _, member := range ListNames(renamed, lineage.Members) {
 		stored := getStoredMetadata(a, member)
-		if !slices.Contains(merge.ListLineageIDs(stored), id) || !merge.LineageRule.IsLacking(stored, metadata) {
+		if !slices.Contains(merge.ListRevokingDocumentIDs(stored), id) || !merge.LineageRule.IsLacking(stored, metadata) {
 			continue
 		}
 		entry := a.GetEntry(member)

@@ -75,6 +75,10 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 		result.Metadata = restrictRevivedDocument(state, names, result.Metadata)
 		result.Metadata = restrictConflictCopy(state, key, version, result.Metadata)
 	}
+	// The deleted file that a restore replaces may have got a revocation since.
+	if replaced := getStoredMetadata(state, key); replaced.GetFileId() != 0 && version.Metadata.GetRestoredDocumentId() == merge.GetDocumentID(replaced) && state.GetFormatVersion() >= FormatVersion5 {
+		result.Metadata = getLineageRule(state).Apply(result.Metadata, replaced)
+	}
 	// A save in place has just been merged with the member that it continues.
 	isSaveInPlace := result.Holder == key && source == key && IsLive(state.GetEntry(key).GetVersion())
 	if state.GetFormatVersion() >= FormatVersion4 && !isSaveInPlace {

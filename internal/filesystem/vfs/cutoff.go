@@ -165,6 +165,7 @@ func (v *Volume) RecoverCutOffSave(ctx context.Context, id uint64) (path string,
 			return err
 		}
 		directoryID, version := t.ResolveDirectoryID(draft.DirectoryId), draft.Version
+		sourceKey, source := namespace.NewKey(directoryID, version.Name), proto.CloneOf(version.Metadata)
 		if version.Name, err = t.findRecoveryName(directoryID, version.Name); err != nil {
 			return err
 		}
@@ -172,7 +173,7 @@ func (v *Volume) RecoverCutOffSave(ctx context.Context, id uint64) (path string,
 		version.Metadata.SecurityDescriptor = descriptor
 		path = t.GetChildPath(directoryID, version.Name)
 		t.emit(Event{Kind: EventAdded, Path: path})
-		_, err = t.SaveFile(directoryID, version)
+		_, err = t.SaveRestoredFile(directoryID, version, sourceKey, source)
 		return err
 	})
 	return path, err

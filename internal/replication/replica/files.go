@@ -34,6 +34,11 @@ func (t *Transaction) SaveFile(directoryID uint64, draft *record.Version) (*reco
 
 // SaveEdit is SaveFile for a draft that actor made by writing to the version opened, which may be nil.
 func (t *Transaction) SaveEdit(directoryID uint64, draft, opened *record.Version, actor *record.Author) (*record.Version, error) {
+	return t.saveDraft(directoryID, draft, opened, actor, nil)
+}
+
+// saveDraft is SaveEdit with the parameter previous of stageFile.
+func (t *Transaction) saveDraft(directoryID uint64, draft, opened *record.Version, actor *record.Author, previous *record.Metadata) (*record.Version, error) {
 	file := &record.FileChange{DirectoryId: directoryID, ClientId: getClientID(actor), Version: &record.Version{
 		SaveId: draft.SaveId, SaveTime: draft.SaveTime,
 		Name: draft.Name, User: draft.User, Author: draft.Author, Metadata: draft.Metadata, Content: draft.Content, Streams: draft.Streams,
@@ -46,7 +51,7 @@ func (t *Transaction) SaveEdit(directoryID uint64, draft, opened *record.Version
 	if key := GetKey(file); opened.GetConflictOf() != "" && draft.DataId == namespace.GetDataID(opened) && t.showsStoredCopy(key, draft.DataId) {
 		file.Version.ConflictOf = opened.ConflictOf
 	}
-	_, err := t.stageFile(file, nil)
+	_, err := t.stageFile(file, previous)
 	return file.Version, err
 }
 
@@ -110,6 +115,9 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name 
 	original, err := t.findSavedOriginal(source, destination, node.Version.SaveTime)
 	if err != nil {
 		return nil, err
+	}
+	if version.RenamedFrom != "" && merge.IsSameDocument(previous, original.GetMetadata()) { // The older backup lacks its access changes.
+		original = nil
 	}
 	continued, predecessor, err := t.continueDocument(destination.DirectoryID, version.Metadata, original.GetMetadata())
 	if err != nil {

@@ -44,8 +44,13 @@ func (t *Transaction) continueRecreatedFile(key namespace.Key, version *record.V
 		}
 		continued.BranchId = continued.FileId
 	}
+	// The backup shares the document's earlier names until it is stored, and its revocations reach those.
+	documentNames := t.listDocumentNames(key, tombstone.Replaced)
+	if tombstone.MovedTo != nil && len(documentNames) > 0 && t.FormatVersion() >= namespace.FormatVersion4 {
+		continued.BranchId = continued.FileId
+	}
 	continued.CopiedDocumentId, continued.WinnerDocumentId = original.CopiedDocumentId, original.WinnerDocumentId
-	version.Metadata, version.DocumentNames = continued, t.listDocumentNames(key, tombstone.Replaced)
+	version.Metadata, version.DocumentNames = continued, documentNames
 	return original, nil
 }
 

@@ -317,7 +317,7 @@ func (s *Service) recoverVersion(ctx context.Context, report *record.Report) (pa
 				path = r.GetChildPath(report.DirectoryId, name)
 				draft := restore.NewDraft(report.Version, name, getActor(ctx).getAuthorName())
 				draft.Metadata.SecurityDescriptor = descriptor
-				_, err = r.SaveFile(report.DirectoryId, draft)
+				_, err = r.SaveRestoredFile(report.DirectoryId, draft, namespace.NewKey(report.DirectoryId, report.Name), report.Version.Metadata)
 			}
 			if err != nil || path != "" {
 				return err

@@ -272,8 +272,10 @@ type Metadata struct {
 	// From format version 5: the feed sequence at which a file or directory with an inheritance was first stored. Set by the
 	// apply function.
 	CreationSequence uint64 `protobuf:"varint,152,opt,name=creation_sequence,json=creationSequence,proto3" json:"creation_sequence,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From format version 5, in a file that a restore or a recovery has created: the document ID of its content.
+	RestoredDocumentId uint64 `protobuf:"fixed64,153,opt,name=restored_document_id,json=restoredDocumentId,proto3" json:"restored_document_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -435,6 +437,13 @@ func (x *Metadata) GetInheritance() *Inheritance {
 func (x *Metadata) GetCreationSequence() uint64 {
 	if x != nil {
 		return x.CreationSequence
+	}
+	return 0
+}
+
+func (x *Metadata) GetRestoredDocumentId() uint64 {
+	if x != nil {
+		return x.RestoredDocumentId
 	}
 	return 0
 }
@@ -1828,7 +1837,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x19\n" +
 	"\bwrite_id\x182 \x01(\x06R\awriteId\x12\x12\n" +
-	"\x04data\x18` \x01(\fR\x04data\"\xc1\x06\n" +
+	"\x04data\x18` \x01(\fR\x04data\"\xf4\x06\n" +
 	"\bMetadata\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x06R\x06fileId\x12\x1e\n" +
 	"\n" +
@@ -1855,7 +1864,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x12winner_document_id\x18^ \x01(\x06R\x10winnerDocumentId\x12\x1b\n" +
 	"\tbranch_id\x18_ \x01(\x06R\bbranchId\x12=\n" +
 	"\vinheritance\x18\x97\x01 \x01(\v2\x1a.sitefs.record.InheritanceR\vinheritance\x12,\n" +
-	"\x11creation_sequence\x18\x98\x01 \x01(\x04R\x10creationSequenceJ\x04\b4\x105J\x06\b\x96\x01\x10\x97\x01\"u\n" +
+	"\x11creation_sequence\x18\x98\x01 \x01(\x04R\x10creationSequence\x121\n" +
+	"\x14restored_document_id\x18\x99\x01 \x01(\x06R\x12restoredDocumentIdJ\x04\b4\x105J\x06\b\x96\x01\x10\x97\x01\"u\n" +
 	"\vInheritance\x12.\n" +
 	"\x13seen_revocation_ids\x18\x01 \x03(\x06R\x11seenRevocationIds\x126\n" +
 	"\x17replaced_security_stamp\x18\x02 \x01(\x03R\x15replacedSecurityStamp\"\x9a\x03\n" +

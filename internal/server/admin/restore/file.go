@@ -74,7 +74,7 @@ func (j *Job) tryRestoreFile(ctx context.Context, t task, collectionSequence uin
 		return item, nil
 	case !namespace.IsLive(target):
 		item.Action = api.ActionDelete
-		return item, j.replaceFile(parent, child, current, nil, collectionSequence)
+		return item, j.replaceFile(parent, child, current, nil, found, collectionSequence)
 	}
 	item.Action, item.Version = api.ActionRestore, api.NewVersion(target)
 	draft := NewDraft(target, target.Name, j.AuthorName)
@@ -98,7 +98,7 @@ func (j *Job) tryRestoreFile(ctx context.Context, t task, collectionSequence uin
 		draft.Metadata.FileId = cmp.Or(current.Metadata.GetFileId(), draft.Metadata.FileId)
 		draft.Metadata.CopiedDocumentId, draft.Metadata.WinnerDocumentId = current.Metadata.GetCopiedDocumentId(), current.Metadata.GetWinnerDocumentId()
 	}
-	return item, j.replaceFile(parent, child, current, draft, collectionSequence)
+	return item, j.replaceFile(parent, child, current, draft, found, collectionSequence)
 }
 
 // getDeleted returns version if it is a tombstone, or else nil.
@@ -227,9 +227,9 @@ func (j *Job) findVersionByID(ctx context.Context, child *history.Child, current
 	return versions[index].Version, nil
 }
 
-// replaceFile saves draft, or deletes the file if draft is nil, provided that the name still shows current.
+// replaceFile saves draft, which repeats source, or deletes the file if draft is nil, provided that the name still shows current.
 // A collection after collectionSequence waits for the save only if this site applies it later.
-func (j *Job) replaceFile(parent *directory, child *history.Child, current, draft *record.Version, collectionSequence uint64) error {
+func (j *Job) replaceFile(parent *directory, child *history.Child, current, draft *record.Version, source history.Version, collectionSequence uint64) error {
 	if err := j.checkNoWriter(path.Join(parent.path, child.FoldedName)); err != nil || j.Request.DryRun {
 		return err
 	}
@@ -257,6 +257,8 @@ func (j *Job) replaceFile(parent *directory, child *history.Child, current, draf
 			err = skipError("it changed during the restore")
 		case draft == nil:
 			err = r.DeleteFile(key, r.NewAuthor(j.AuthorName, [16]byte{}))
+		case !node.IsLive():
+			_, err = r.SaveRestoredFile(directoryID, draft, namespace.NewKey(source.DirectoryID, source.Name), source.Metadata)
 		default:
 			_, err = r.SaveFile(directoryID, draft)
 		}
