@@ -32,7 +32,8 @@ It receives the backup's instant and the pointer to its snapshot. The hold lasts
 }
 
 func newEndBackupCommand() *cobra.Command {
-	return &cobra.Command{
+	var keepsHold bool
+	command := &cobra.Command{
 		Use:   "end-backup DIRECTORY",
 		Short: "Release the hold of begin-backup, and fail if it has not lasted",
 		Args:  cobra.ExactArgs(1),
@@ -41,7 +42,9 @@ func newEndBackupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return gateway.EndBackup(command.Context(), configuration, arguments[0])
+			return gateway.EndBackup(command.Context(), configuration, arguments[0], keepsHold)
 		},
 	}
+	command.Flags().BoolVar(&keepsHold, "keep-hold", false, "only check that the hold has lasted, so that no other backup starts yet")
+	return command
 }

@@ -6,3 +6,4 @@
 - **Fix.** If an ancestor has had a revocation since the delete, the file or directory keeps only the trustees that can read that ancestor. Doing so always was rejected: group memberships are unknown, so a private file in a group's directory would admit nobody.
 - **Test.** `TestRestoreKeepsTheRevocationsOfADirectory`, and the regression script.
 - **Cost.** After such a revocation, an entry for a single user that the directory admits only through a group is dropped.
+- **Open:** `restore` names that user. Keeping the entry needs group memberships, which a gateway has only for local users. `access/restore_drops_grant_of_group_member.py` is the expected failure.

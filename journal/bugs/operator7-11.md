@@ -6,3 +6,5 @@ Found by a model tester.
 - **Cause:** It did not read the sites' lists.
 - **Fix:** Each listed change under `--path` that neither the index nor a later status shows as stored is an `unstored` problem, with exit code 3. A site lists a change after 5 to 20 s, so younger ones go unreported.
 - **Test:** `export/export_omits_listed_unstored_save.py`, `TestListedUnstoredSavesAreProblems`.
+- **Second fix:** Export reads the lists again at its end, for the changes that preceded its start. Cost: one more request for each site. No test covers that second reading.
+  **Still open:** an export that ends before the site has listed the save. Waiting would add up to 20 s to every export, and a cut-off site lists nothing. `export/short_export_omits_recent_save.py` is the expected failure.

@@ -92,6 +92,8 @@ type User struct {
 	Name   string   `toml:"name"`
 	NTHash string   `toml:"nt_hash"`
 	Groups []string `toml:"groups"`
+	// IsFormerUser confirms that the account belongs to the person who had its name before it was removed.
+	IsFormerUser bool `toml:"is_former_user,omitempty"`
 }
 
 // Journal limits the saves that are not stored yet.

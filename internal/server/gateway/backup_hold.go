@@ -86,7 +86,8 @@ func writeBackupFile(outputDirectory, name string, content []byte) error {
 }
 
 // EndBackup releases the hold that BeginBackup has written into directory. It fails unless the hold has lasted until now.
-func EndBackup(ctx context.Context, configuration *config.Config, directory string) error {
+// With keepsHold it only checks that.
+func EndBackup(ctx context.Context, configuration *config.Config, directory string, keepsHold bool) error {
 	path := filepath.Join(directory, backupHoldFileName)
 	var hold backuphold.Hold
 	encodedHold, err := os.ReadFile(path)
@@ -97,6 +98,9 @@ func EndBackup(ctx context.Context, configuration *config.Config, directory stri
 		return err
 	}
 	return withVolume(ctx, configuration, func(_, store objectstore.Store) error {
+		if keepsHold {
+			return hold.Verify(ctx, platform.System{}, store)
+		}
 		return errors.Join(hold.Release(ctx, platform.System{}, store), os.Remove(path))
 	})
 }

@@ -53,7 +53,7 @@ func (g *gateway) getStaticServerConfig() smb.Config {
 	domainSID, _ := security.ParseSID(c.DomainSID) // ValidateGateway has checked it.
 	serverConfig := smb.Config{
 		ServerName: c.ServerName, ServerGUID: [16]byte(g.identity.ServerGUID), Logger: g.logger,
-		Users: c.ListLocalUsers(), KeytabPath: c.Keytab, Administrators: c.Administrators, BackupOperators: c.BackupOperators,
+		Users: g.listAdmittedUsers(), KeytabPath: c.Keytab, Administrators: c.Administrators, BackupOperators: c.BackupOperators,
 		Domain:        security.Domain{Name: c.DomainName, SID: domainSID, ForestName: c.ForestName},
 		AllowUnsigned: c.AllowUnsigned, TraceRequests: c.TraceRequests, HasMemoryFor: g.memory.hasMemoryFor,
 	}

@@ -66,6 +66,15 @@ func Acquire(ctx context.Context, runtime platform.Runtime, store objectstore.St
 	return hold, object.LastModified, nil
 }
 
+// Verify returns ErrLost unless the hold has lasted until now.
+func (h Hold) Verify(ctx context.Context, runtime platform.Runtime, store objectstore.Store) error {
+	current, err := objectstore.WithRetries(store, runtime).Get(ctx, h.Key, objectstore.GetOptions{})
+	if errors.Is(err, objectstore.ErrNotFound) || err == nil && current.ETag != h.ETag {
+		return ErrLost
+	}
+	return err
+}
+
 // Release ends the hold. It returns ErrLost unless the hold has lasted until now.
 func (h Hold) Release(ctx context.Context, runtime platform.Runtime, store objectstore.Store) error {
 	err := objectstore.Retry(ctx, runtime, func(ctx context.Context) error {

@@ -30,6 +30,8 @@ func TestBackupFailsUnlessItsHoldHasLasted(t *testing.T) {
 		weekly, weeklyTime := acquireHold("weekly")
 		_, _, err := Acquire(ctx, runtime, store, "daily", "root@oslo")
 		require.ErrorIs(t, err, ErrHeld)
+		require.ErrorIs(t, replaced.Verify(ctx, runtime, store), ErrLost)
+		require.NoError(t, daily.Verify(ctx, runtime, store))
 		require.ErrorIs(t, replaced.Release(ctx, runtime, store), ErrLost)
 		requireLimit(dailyTime)
 		require.NoError(t, daily.Release(ctx, runtime, store))

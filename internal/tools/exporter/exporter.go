@@ -101,6 +101,11 @@ type Progress struct {
 
 // Exporter is one run.
 type Exporter struct {
+	// startTime is in Unix nanoseconds, and 0 until the volume is loaded.
+	startTime int64
+	// unstoredSubjects has a key for each call of reportUnstored.
+	unstoredSubjects sync.Map
+
 	config Config
 	start  stored.Node
 	passID uint64
@@ -154,9 +159,11 @@ func (e *Exporter) reportProblem(ctx context.Context, subject string, err error)
 // Run exports. An error ends it early; a path that cannot be exported is a finding.
 func (e *Exporter) Run(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, e.config.State.Sync()) }()
+	startTime := time.Now().UnixNano()
 	if err := e.loadVolume(ctx); err != nil {
 		return err
 	}
+	e.startTime = startTime
 	e.defersOccupied = e.config.Deletes
 	if err := e.exportTree(ctx); err != nil {
 		return err
@@ -173,6 +180,9 @@ func (e *Exporter) Run(ctx context.Context) (err error) {
 		e.updateProgress(func(progress *Progress) { progress.UnchangedCount = first.UnchangedCount })
 	}
 	if err := e.checkListings(ctx); err != nil {
+		return err
+	}
+	if err := e.reportUnstoredChanges(ctx); err != nil {
 		return err
 	}
 	return e.setDirectoryTimes(ctx)

@@ -37,6 +37,10 @@ func (u objectUpdate) applyFileAccess(ctx context.Context, head *record.Version)
 		}
 		for _, tombstone := range tombstones {
 			limit, err := u.findLastDescriptor(ctx, key.DirectoryID, tombstone)
+			if err == nil && !namespace.IsLive(head) && key == u.baseKey && lacksLastAccess(tombstone) {
+				limit = administratorsOnlyDescriptor.Encode()
+				u.reportProblem(FindingUnknownACL, u.version.Content.Location.Key, "an earlier release's gc has collected the ACL of its deleted file, so only administrators have access: set its ACL")
+			}
 			if err == nil && len(limit) == 0 && len(head.GetMetadata().GetSecurityDescriptor()) > 0 { // The result does not inherit.
 				limit, err = u.computeInheritedDescriptor(u.directoryID, false)
 				if !grantsMore(head.Metadata, &record.Metadata{SecurityDescriptor: limit}) { // A save by temporary file changes only the owner.
@@ -57,6 +61,16 @@ func (u objectUpdate) applyFileAccess(ctx context.Context, head *record.Version)
 	}
 	metadata, err = u.restrictByLineage(metadata, head)
 	return namespace.WithMetadata(u.version, metadata), err
+}
+
+var administratorsOnlyDescriptor = security.Descriptor{
+	Control: security.ControlDACLPresent | security.ControlDACLProtected, Owner: security.Administrators, Group: security.Administrators,
+	DACL: &security.ACL{Entries: []security.ACE{{Mask: security.FileAllAccess, SID: security.Administrators}}},
+}
+
+// lacksLastAccess reports whether a collector has emptied tombstone without keeping the metadata of its file.
+func lacksLastAccess(tombstone *record.Version) bool {
+	return tombstone.SaveId != 0 && tombstone.Replaced == nil
 }
 
 // restrictByLineage returns metadata with the revocations of the key's document, wherever that is now and whatever the

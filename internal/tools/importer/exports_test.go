@@ -38,11 +38,15 @@ func TestOnlyExportedObjectsAreSkipped(t *testing.T) {
 }
 
 func TestUnrecordedExportIsAProblem(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, v volume) {
-		v.putObject("exported", "data")
-		require.EqualValues(t, 1, v.runImport(v.newExportConfig()).ProblemCount)
-		v.requireTree(map[string]string{})
-	})
+	for _, ignoresMtime := range []bool{false, true} {
+		runWithVolume(t, func(t *testing.T, v volume) {
+			v.putObject("exported", "data")
+			config := v.newExportConfig()
+			config.IgnoresMtime = ignoresMtime
+			require.EqualValues(t, 1, v.runImport(config).ProblemCount)
+			v.requireTree(map[string]string{})
+		})
+	}
 }
 
 func TestExportWithoutMetadataInACopyIsAProblem(t *testing.T) {

@@ -19,6 +19,7 @@ const (
 	FindingUnreadable    FindingKind = "unreadable"
 	FindingExport        FindingKind = "export"
 	FindingChangedACL    FindingKind = "changed-acl"
+	FindingUnknownACL    FindingKind = "unknown-acl"
 	FindingOverwritten   FindingKind = "overwritten"
 	FindingArchivingRule FindingKind = "archiving-lifecycle-rule"
 	FindingDangerousRule FindingKind = "dangerous-lifecycle-rule"

@@ -48,7 +48,9 @@ func (m *Importer) readMetadata(ctx context.Context, key, versionID string) (met
 // readWriteTime gives an adopted version the time in its object's x-amz-meta-mtime, if that is valid.
 // Export, rclone and s3fs write it as Unix seconds with an optional fraction. A listing does not show it.
 func (m *Importer) readWriteTime(ctx context.Context, version *record.Version) error {
-	if m.config.ReadMetadata == nil || m.config.IgnoresMtime {
+	// Earlier releases did not record their destinations. An object that precedes the volume is the export of another one.
+	mayBeExported := version.SaveTime >= m.volumeCreationTime.UnixNano()
+	if m.config.ReadMetadata == nil || m.config.IgnoresMtime && !mayBeExported {
 		return nil
 	}
 	metadata, err := m.readMetadata(ctx, version.Content.Location.Key, version.Content.Location.VersionId)
@@ -59,12 +61,11 @@ func (m *Importer) readWriteTime(ctx context.Context, version *record.Version) e
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return errVersionSkipped
 	}
-	// Earlier releases did not record their destinations. An object that precedes the volume is the export of another one.
-	if metadata[stored.ExportTokenName] != "" && version.SaveTime >= m.volumeCreationTime.UnixNano() {
+	if metadata[stored.ExportTokenName] != "" && mayBeExported {
 		m.reportProblem(FindingExport, version.Content.Location.Key, "the key is skipped, because an export has written it without its ACL: repeat that export, or delete the key")
 		return errVersionSkipped
 	}
-	if sinceEpoch, parseErr := time.ParseDuration(metadata["mtime"] + "s"); parseErr == nil {
+	if sinceEpoch, parseErr := time.ParseDuration(metadata["mtime"] + "s"); parseErr == nil && !m.config.IgnoresMtime {
 		old := version.Metadata
 		version.Metadata = newMetadata(old.FileId, old.Attributes, old.SecurityDescriptor, time.Unix(0, 0).Add(sinceEpoch))
 	}

@@ -1,0 +1,7 @@
+# journal-28: anyone who can connect to a sequencer can test guesses of its secret offline
+
+- **Found by:** A model, from the journal.
+- **Symptom:** The certificate that any client gets confirms a correct guess.
+- **Cause:** Its key derives from the secret alone. `init` generates 260 random bits, so only a secret that someone has chosen is at risk.
+- **Fix:** None; **open**, and none was built. A password-authenticated key exchange is a new protocol, beside which df049876 could not run. A check of a secret's randomness cannot be exact, and would stop gateways at their upgrade.
+- **Test:** `feed/secret_can_be_guessed_offline.py`, an expected failure.
