@@ -14,7 +14,7 @@ def run_test(cluster):
     ana = london.connect("ana")
     cluster.put_object("salaries.csv", make_content("January"))
     require(london.run_command("import").returncode == 0, "import succeeds")
-    require(wait_until(lambda: ana.exists("salaries.csv")), "the file appears")
+    require(wait_until(lambda: ana.read_labels() == {"salaries.csv": "January"}), "the file appears")
     ana.set_acl("salaries.csv", ["ana"])
     london.drain_saves()
     ana.delete("salaries.csv")
