@@ -1,0 +1,8 @@
+# history8-4: an opened file waits behind pushes of files that nobody has opened
+
+- **Found by:** a model tester. df049876 has it too.
+- **Showed as:** 46 to 55 s for 1.2 MiB at 12 Mbit/s, behind 100 pushed versions.
+- **Cause:** a reader waits for its pack's push, and the link orders transfers only by size.
+- **Tried:** the reader stopped waiting after 12 s and fetched the pack itself. That took 57 s on a slow link, and with `store.download_limit` the read failed after 44 s, presumably because its request queued behind the pushes too. It was undone.
+- **What remains:** all of it. A waiting client needs priority on the link, in the relay too.
+- **Test:** `cache/read_waits_behind_pushes.py`, an expected failure.
