@@ -21,3 +21,6 @@ Once it reads of a successor, its term ends with the put still held, and the rec
 
 - **Cost:** A member that reaches only its sequencer stores no such file, nor the changes that wait for it. After an outage they wait for one read of the record.
 - **Limit:** A request that was sent before the member lost the store can still arrive.
+
+**Fifth fix:** A successor whose user removes an inherited save now stores the tombstone, so a delayed put of the former primary fails. That costs one put for each such file.
+`pairs/former_primary_stores_deleted_temporary_file.py` failed without it.

@@ -39,6 +39,8 @@ type activity struct {
 	leaseExpiry atomic.Int64
 	// splitExpiry is the result of computeSplitExpiry.
 	splitExpiry atomic.Int64
+	// inheritedChangeID is that of the term's timeline.
+	inheritedChangeID atomic.Uint64
 	// mayPeerServe is the result of mayPeerServeUnnoticed.
 	mayPeerServe atomic.Bool
 	// isPeerUnaccounted is the result of the function of that name, and hasLostStandby is set by releaseStandby,
@@ -189,6 +191,7 @@ func (m *Member) startTerm(f facts) error {
 	}
 	config.Membership.ReceiveState = func(ctx context.Context, merge site.MergeFunc) error { return m.receiveState(ctx, a, merge) }
 	config.Uploader.RequestIntactCopy = func(saveID uint64) bool { return m.requestIntactCopy(a, saveID) }
+	config.Uploader.GetInheritedChangeID = a.inheritedChangeID.Load
 	term := Term{ID: strconv.FormatUint(f.claimID, 16), Site: config, WaitUntilCurrent: func(ctx context.Context) error { return m.waitForLease(ctx, a) }}
 	hasPeerStopped := hasPeerStoppedServing(f)
 	isPeerUnmerged := func() bool { return !hasPeerStopped && m.getState().MayLackPeerState }
@@ -254,6 +257,7 @@ func (m *Member) enableSessions(a *activity, opened *site.Site) error {
 		}
 	}
 	if inherited != nil {
+		a.inheritedChangeID.Store(inherited.Id)
 		a.sessionTasks.Go(func() error { return m.confirmInheritedChanges(a, opened, inherited.Id) })
 	}
 	m.update(func() {

@@ -88,6 +88,9 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 }
 
 func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) (step, error) {
+	if u.markInheritedRemoval(r, queue, entry) {
+		return replan, nil
+	}
 	if hasNoEffect(r, queue, entry) {
 		r.Retire(queue...)
 		return nil, nil
@@ -290,7 +293,21 @@ func countThroughSave(queue []*record.Change, saveID uint64) int {
 func needsPut(changes []*record.Change, entry *record.Entry) bool {
 	// Another site has deleted the base too, and may undo that. Clients here have seen a later save.
 	outdatesBase := changes[0].GetFile().BaseWasLive && slices.ContainsFunc(changes, isSave)
-	return outdatesBase || !getLastVersion(changes).IsTombstone || namespace.IsLive(entry.GetVersion()) || len(listHistory(changes, getLastVersion(changes))) > 0
+	return outdatesBase || changes[len(changes)-1].GetFile().RemovesInheritedSave || !getLastVersion(changes).IsTombstone || namespace.IsLive(entry.GetVersion()) || len(listHistory(changes, getLastVersion(changes))) > 0
+}
+
+// markInheritedRemoval reports whether it has made the last change of queue need a put. Without that tombstone, a late put
+// by a pair's former primary would bring the file back.
+func (u *upload) markInheritedRemoval(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) bool {
+	if u.config.GetInheritedChangeID == nil || needsPut(queue, entry) || !isSave(queue[0]) {
+		return false
+	}
+	last, inheritedID := queue[len(queue)-1], u.config.GetInheritedChangeID()
+	if queue[0].Id > inheritedID || last.Id <= inheritedID {
+		return false
+	}
+	r.Modify(last).GetFile().RemovesInheritedSave = true
+	return true
 }
 
 // storesOnlyHistory reports whether one put stores queue, and leaves a transient name absent. No client sees

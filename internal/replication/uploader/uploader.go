@@ -39,6 +39,8 @@ type Config struct {
 	IsUndoPending func(tombstone *record.Version) bool
 	// RequestIntactCopy, if set, reports whether another gateway will take over a save whose local content is damaged.
 	RequestIntactCopy func(saveID uint64) bool
+	// GetInheritedChangeID, if set, returns the last change that a pair's former primary may store too, or 0.
+	GetInheritedChangeID func() uint64
 	// IsNameHeld, if set, reports whether the pending changes of key must not be stored yet. It must not block.
 	IsNameHeld func(view *replica.View, key namespace.Key) bool
 	// MinCopiedBytes is the size from which having the sequencer copy stored content beats uploading
