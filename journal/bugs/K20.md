@@ -19,3 +19,4 @@
 - **Third fix:** The file `synced-end-of-journal` has the number of the last synced frame. A journal that ends earlier is reported as damaged, whatever its mirror has. A member removes the file before it becomes a standby.
   `overwritten_journal_and_mirror_hide_loss.py`, which failed before, and `TestLossOfTheSameFramesFromSegmentAndMirrorIsReported` show it.
 - **Its cost:** One write of 12 bytes for each group commit, without a sync; the time was not measured. So a power loss can still hide such double damage to the last 30 s, and so can a takeover.
+- **Expected failure:** `damage/lost_segments_take_small_save.py`. A fix would write every small save twice, and was not built.

@@ -10,3 +10,4 @@
 - **Second fix:** The tombstone of a file that is deleted with its draft now lists that draft's series, so the published state does not bring the file back. It costs an optional field in the journal.
   `TestPublishedDraftGivesWayToTheDeleteOfItsWriter` failed without it. A new file that never had a version leaves no tombstone, and still returns.
 - **Tests:** `TestPublishedDraftGivesWayToItsSuccessor`, `TestPublishedDraftGivesWayToTheRollbackOfAReclaimedHandle`, `pairs/split_replaces_completed_save_by_its_first_flush.py`, `pairs/split_undoes_locked_rollback.py`.
+- **Expected failure:** `pairs/split_revives_deleted_new_file.py`.

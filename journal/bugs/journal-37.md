@@ -7,3 +7,4 @@
 - **Cost:** A handover, which also reopens a share that `drain --disconnect` has closed.
 - **Remains:** If both members were off and the damaged one serves first, its copy replaces the other.
 - **Test:** `TestStandbyStoresASaveThatIsDamagedAtItsPrimary`.
+- **Expected failure:** `pairs/damaged_member_replaces_intact_copy.py`.

@@ -8,3 +8,4 @@
 - **Limit:** Only the process that made the claim knows that it never served on it. If it ends before the withdrawal, the office needs the peer link or `pair takeover --force`.
 - **Second fix:** `pair-state` now records the withdrawn claim, so a restarted standby withdraws it too. It costs one write of that file. Test: `TestRestartedStandbyWithdrawsItsLateClaim`.
   A standby that never returns still leaves its primary to `--force`, since the primary cannot know that it has not served.
+- **Expected failure:** `pairs/lost_standby_leaves_late_claim.py`.

@@ -10,3 +10,4 @@
 - **Cost:** One more record in the gateway's journal for each transaction, a local record for each interrupted one, and none in the bucket. The time was not measured.
 - **Remains:** After a split, other offices see the journal beside the commit until the successor's delete arrives, or for as long as the successor is down. A journal that df049876 has flushed has no record.
 - **Tests:** `test/scenarios/hot_journal_test.go`, `pairs/split_revives_sqlite_journal.py` and `pairs/restored_disk_revives_sqlite_journal.py`. The scripts failed without the fix.
+- **Expected failure:** `pairs/failed_successor_leaves_sqlite_journal.py`. The former primary cannot delete the journal, since it discards its draft before it knows of the split.

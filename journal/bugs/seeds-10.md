@@ -8,3 +8,4 @@
 - **Cost:** At most one more sync a second. A stalled disk delays a batch by 3 s.
 - **The seed with `--pairs` is not fixed.** It has shifted. In its trace, a device gets a new client GUID between its load and its save while the pair's peer is silent, and a viewer in another office has made the last version.
   That matches the open part of [seeds-2](seeds-2.md), though the verdict's evidence was not examined.
+- **Rerun:** That seed passes now, which shows nothing, since its schedule has changed.
