@@ -74,10 +74,6 @@ func (r *Replica) ShowEarlyOutcomes(ctx context.Context, outcomes []*record.Entr
 // addEarlyOutcomes returns the shown outcomes with those of candidates that may follow them. The caller holds mu.
 func (r *Replica) addEarlyOutcomes(candidates []*record.Entry) (earlyOutcomes, error) {
 	early, reader := r.early, &fileReader{index: r.config.Index}
-	// An earlier release that takes over would upload what builds on an early outcome without waiting for it.
-	if r.FormatVersion() < namespace.FormatVersion4 {
-		return early, nil
-	}
 	for _, outcome := range candidates {
 		isNext, err := r.isNextOutcome(early, outcome)
 		if err != nil {

@@ -409,9 +409,6 @@ func (t *Transaction) deriveMetadata(key namespace.Key, version *record.Version,
 	if version.Metadata.DocumentId = documentID; documentID == id {
 		version.Metadata.DocumentId = 0
 	}
-	if t.FormatVersion() < namespace.FormatVersion4 {
-		return
-	}
 	if previous == nil {
 		version.Metadata.Inheritance = cmp.Or(inheritance, t.DescribeInheritance(key.DirectoryID, version.Metadata, nil))
 	}

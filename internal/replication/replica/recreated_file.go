@@ -39,7 +39,7 @@ func (t *Transaction) continueRecreatedFile(key namespace.Key, version *record.V
 	}
 	if !merge.HaveSameEntries(continued, original) {
 		// An application can still give an inherited DACL the entries of the original. Otherwise the new file is another document.
-		if !isInherited || t.FormatVersion() < namespace.FormatVersion4 {
+		if !isInherited {
 			return nil, nil
 		}
 		continued.BranchId = continued.FileId
