@@ -8,8 +8,3 @@
 - **Wrong guess:** That the next plan would notice the age. The waiting puts were woken one at a time, so each now has a timer.
 - **Cost:** Such a batch takes 11 to 13 s on a virtual clock. After those 10 s, or after an outage, a removal in bulk can appear before an earlier save that loses a race. Nothing is lost by that.
 - **Tests:** `TestBatchOfSavesAndRemovalsAppearsWithin30Seconds`, with eight styles, and three scripts in `uploads`.
-
-## commit-5 (open)
-
-Writing this test showed another serial batch: `y.part`, a sidecar, the rename, and then the sidecar's delete. Its group takes the sidecar's save but not its delete, which needs a second put that the next file waits for.
-It stays serial without any wait of order-1. No fix was tried. `uploads/batch_with_deleted_sidecars_is_serial.py` is its expected failure.

@@ -8,3 +8,10 @@
 - **Limit:** If the large file replaced a stored one, has had a put attempted, or has over 32 unstored saves, the removal waits as before. So does a different directory or a file that takes the name. No fix was tried for these; `directories/respelled_directory_waits_for_replaced_file.py` is an expected failure.
 - **Failed attempt (pairs1-6):** The mkdir cancelled the removal at once. A model tester showed that the new directory then followed a remote rename or removal of the old one.
 - **links1-1:** Another model tester showed that merging by DACL alone gave the new directory the old owner and spelling.
+
+## Another spelling
+
+- **Fix:** That mkdir merges with the old directory too, which is then renamed.
+- **Cost:** Other offices show the old spelling for one more round trip, and a racing rename is reported as void.
+- **Remains:** A directory with other rights or attributes still waits. `directories/directory_with_other_rights_waits_for_replaced_file.py` is an expected failure.
+- **Test:** `TestRespelledDirectoryDoesNotWaitForTheHistoryOfAReplacedFile`, which failed without the fix.

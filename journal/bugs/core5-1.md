@@ -13,3 +13,10 @@
 
 - **Fix:** The delete of its unread files gives a notice, however late ([tree-10](tree-10.md)).
 - **Test:** `replaced_directories.txt`.
+
+## A file that the device has written
+
+- **Fix:** That save gets a copy too, unless the device has swapped the directories itself.
+- **Cost:** A Save As onto the device's own promoted file makes one needless copy.
+- **Test:** A scenario of `unproven_saves.txt` expected the notice, and now demands the copy. It failed without the fix.
+- **Remains:** After an hour, the delete of the replaced directory gives only a notice. `directories/late_replacement_of_directory_gets_no_copy.py` is an expected failure.

@@ -21,3 +21,5 @@
 - **Fix:** The device's rename of the other site's file fails for as long as its own conflict copy exists.
 - **Remains:** After 5 minutes it still reads the other file under that name.
 - **Test:** `temporary_names.txt`.
+
+`open_files/slow_program_reads_other_offices_temporary_file.py` is the expected failure for what remains.

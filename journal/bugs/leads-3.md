@@ -14,3 +14,9 @@
 - **Limit:** At format versions 1 and 2, a changed duplicate stays only in the history if the renaming site stores its tombstone without having seen the delete.
   `remaining/format_2_forgets_half_stored_rename.py` is an expected failure.
 - **Not a bug:** If two sites each delete another of the two names, the file has no name. Both deletes were acknowledged and of content that the user had, as with any two equal files, and the history of both names retains the version.
+
+## Two sites each delete another name
+
+- **Fix:** The save that keeps the source now also outranks a racing delete of it, not only the rename's tombstone (`cancelsRename`).
+- **Cost:** If both users meant to delete the file, it stays once.
+- **Test:** `holders.txt`, which failed without the fix.

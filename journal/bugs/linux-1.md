@@ -7,3 +7,10 @@
 - **Cost:** Clients that look up each component cannot save by the old path once they have closed those files. After a lookup, the save of another file there fails.
 - **Remains:** While such a file is open, `mkdir -p` and a copy send an editor's requests: new files go to the renamed directory, and the open file itself is replaced. So an open that can change that file gives a notice, also for an editor.
 - **Tests:** `old_paths.txt`, `linux_client/linux_reused_directory_name_overwrites_archive.py`. One scenario now expects "not found" instead of "path not found" for the listing of an old name.
+
+## New files after a lookup
+
+- **Fix:** A client that has been told that the old name exists can create there only temporary files, lock files, and names derived from a file that it had open.
+- **Cost:** Its Save As by the old path fails, as does a save through a temporary name that is neither known nor derived from the document's.
+- **Remains:** The open file itself is replaced with a notice. A copy there would be needless for every editor, which `old_paths.txt` forbids.
+- **Tests:** `old_paths.txt`, which failed without the fix. `directories/copy_by_old_path_replaces_archived_open_file.py` is an expected failure.

@@ -27,3 +27,5 @@
 | 2 of 400, of which one was traced | The contested save had won, but its outcome was deferred, and no put named it | No removal is chained behind one. It waits until the save has won, and then names it |
 
 Then all 400 passed. Eight are kept. Their goroutines race, so a seed does not fail in every run without the fixes.
+
+`feed/rename_in_bulk_overtakes_losing_rename.py` is the expected failure for what remains.

@@ -5,3 +5,5 @@
 - **Fix:** `uploader/failure.go`. Damage and archived content are permanent. So is a denied read, if the volume object is readable twice meanwhile. Denied puts are an outage. A failed save is superseded when a replacement is behind it, and no save waits for a failed prerequisite. The tombstone of a rename still waits, so the file keeps its old name at other sites.
 - **Test:** `TestUnreadableBaseBlocksNoOtherSave` and `TestRefusedCredentialsKeepTheOrderOfChanges`.
 - **Cost:** If the old name of such a renamed file is saved again, other sites have the file only in history until its content is readable.
+
+`uploads/renamed_file_with_unreadable_base_has_no_name.py` is the expected failure for what remains.

@@ -6,3 +6,10 @@
 - **Fix:** A directory with a temporary name, or in `TemporaryItems`, never merges. The later gets a conflict name, and its device still reaches it by the name that it chose, with no time limit (`vfs/temporary_directory.go`).
 - **Remains:** Directories with ordinary names still merge, as promised, also if a program uses one for a single save.
 - **Tests:** `TestRacingTemporaryDirectoriesStaySeparate` in `test/scenarios/directory_races_test.go`, `directories/temporary_directory_race_swaps_documents.py`.
+
+## Directories with ordinary names
+
+- **Fix:** If both sites create one file in a new directory, the device whose file lost the name cannot rename the other's file or the directory, for 5 minutes or until it reads that file (`vfs/merged_directory.go`).
+- **Cost:** That program's save fails, and its content is in the conflict copy.
+- **Remains:** Files with different names share the directory, as for two users who mean to, and its rename takes both.
+- **Tests:** `temporary_names.txt`, which failed without the fix. `directories/rename_of_merged_directory_takes_other_files.py` is an expected failure.

@@ -6,3 +6,10 @@
 - **Cost:** Such a rename, for example `tender` to `tender 2026`, appears up to 2 s later. The new directory shows under its temporary name during the upload.
 - **Remains:** A save that deletes first, uses an unrelated backup name, or has over 4,096 unstored files still appears in steps.
 - **Tests:** `TestSwapOfPackageAppearsWhole` in `test/scenarios/directory_races_test.go`, `directories/package_swap_precedes_members.py`, `directories/partition_leaves_package_without_name.py`.
+
+## A backup with an unrelated name
+
+- **Fix:** Any rename of a package within its directory waits as a swap's does.
+- **Cost:** It appears up to 2 s later.
+- **Remains:** A save that deletes first. `directories/package_save_that_deletes_first_appears_in_steps.py` is an expected failure.
+- **Test:** `TestSwapOfPackageAppearsWhole`, which failed without the fix.

@@ -7,3 +7,11 @@
 - **Cost and limits:** The files are missing until that gateway has seen the move. Empty subdirectories do not come back.
 - **Tests:** `TestMovedDirectorySurvivesRacingDelete` in `test/scenarios/directory_races_test.go`, `directories/delete_of_tree_removes_moved_directory.py`, `directories/package_save_deletes_renamed_package.py`.
 - **Test that changed:** `directories/recreated_directory_follows_rename.py` demanded this loss. It now demands the file in the renamed directory.
+
+## Empty directories, interrupted deletes and a lost gateway
+
+- **Fix:** Empty directories come back under their IDs: the gateway makes a subdirectory and removes it, which df049876 applies too. A move that interrupts a recursive delete gives one notice for its files. From format version 5 the apply function reports a removal that races a move, so a lost gateway leaves a report.
+- **Cost:** Other offices can see that subdirectory briefly. Two deletes just before a move arrives give a notice, also if they were deliberate.
+- **Remains:** Only the deleting gateway restores the files. An interrupted delete is reported only if the move arrives within 5 s of its last file.
+- **Tests:** `TestRacingMoveRestoresEmptyDirectoriesAndIsReported` and `replaced_directories.txt` failed without the fix. `directories/delete_by_lost_gateway_removes_moved_directory.py` is an expected failure.
+- **Test that changed:** A case of `TestRemovalBehindALongUploadDelaysNoSave` demanded that the empty directory stay deleted.

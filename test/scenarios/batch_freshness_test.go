@@ -136,8 +136,9 @@ func checkSlowStoreFreshness(t *testing.T, styleNames ...string) {
 	}
 }
 
-func TestRenumberedFilesAppearWithin30Seconds(t *testing.T) {
-	const fileCount = 300
+func TestRenumberedFilesAppearWithin30Seconds(t *testing.T) { checkRenumberingFreshness(t, 300) }
+
+func checkRenumberingFreshness(t *testing.T, fileCount int) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, true)
 		c.runLine(scriptLine{"inline script", fmt.Sprintf("repeat %d A write x$i v$i", fileCount)})

@@ -205,8 +205,8 @@ func TestStalePackageSaveKeepsColleaguesEditInThePackage(t *testing.T) {
 		tree := r.readSettledTree()
 		require.Equal(r.t, "editor 1", tree[packagePath+"/index.xml"])
 		hasCopy := slices.ContainsFunc(listPathsWithContent(tree, edit), isInPackage)
-		// The requests of "recreate" are also those of a user who empties a directory. Load records reach another site later.
-		if _, isChanged := originalMembers[member]; isChanged || style != "recreate" && !isTravelling {
+		// Load records reach another site later.
+		if _, isChanged := originalMembers[member]; isChanged || !isTravelling {
 			require.True(r.t, hasCopy, "the member has no copy in the package: %v", tree)
 		} else {
 			require.True(r.t, hasCopy || slices.Contains(r.listNotices(), path.Base(member)), "the added member has no copy or notice: %v", tree)

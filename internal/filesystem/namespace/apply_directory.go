@@ -53,6 +53,9 @@ func (a applier) applyDirectoryOperation(operation *record.DirectoryOperation) {
 			directory.IsRemoved, directory.RemovalTime, directory.RemovedBy = true, operation.Time, operation.User
 			a.PutDirectory(directory)
 			a.reportRemovedStreams(directory, operation.Streams, operation.Time)
+			if operation.PreviousMoveId != directory.LastMoveId && directory.Site != a.site {
+				a.reportRemovedMove(directory, operation.Time)
+			}
 		}
 	case record.DirectoryOperation_KIND_SET_METADATA:
 		a.reportRacingStreams(directory, operation)
@@ -145,9 +148,23 @@ func (a applier) moveDirectory(directory *record.Directory, operation *record.Di
 	directory.ParentId, directory.Name, directory.LastMoveId, directory.Site = operation.ParentId, operation.Name, operation.OperationId, a.site
 	if directory.IsRemoved {
 		a.PutDirectory(directory) // A later save inside brings it back under the new name.
+		a.reportRemovedMove(directory, operation.Time)
 		return
 	}
 	a.linkDirectory(directory)
+}
+
+// reportRemovedMove reports that the removal of directory has raced its last move. The removing gateway replaces the report when
+// it undoes the removal, which a lost one cannot. Under a temporary name, the moving site is deleting the directory too.
+func (a applier) reportRemovedMove(directory *record.Directory, reportTime int64) {
+	if a.GetFormatVersion() < FormatVersion5 || directory.LastMoveId == 0 || IsTemporaryDirectory(a.GetDirectory(directory.ParentId).GetName(), directory.Name) {
+		return
+	}
+	a.PutReport(directory.LastMoveId, &record.Report{
+		Id: directory.LastMoveId, Kind: record.Report_KIND_VOID_MOVE, Site: a.site, User: directory.RemovedBy, Time: reportTime,
+		DirectoryId: directory.ParentId, Name: directory.Name,
+		Detail: "directory was deleted while another site moved it here; if it does not come back, `sitefs restore` has its files",
+	})
 }
 
 // linkDirectory stores a live directory, under a conflict name if its name is taken.

@@ -349,15 +349,19 @@ func (t *transaction) judgeMember(deleted replacedMember) error {
 		return t.applyInSuccessor(decideCollision(carried, deleted.mayBeDeliberate), found, replacement{client, deleted.key.DirectoryID, carried, replacesStream})
 	}
 	isEarlierUsed, useErr := v.hasUsedEarlierDirectory(t.View, client, deleted.key.DirectoryID, found)
-	if isPackage := path.Ext(found.names[len(found.names)-1]) != ""; isPackage && deleted.isComplete && !isEarlierUsed && useErr == nil {
-		isEarlierUsed, useErr = hasOnlyEarlierRecords(t.View, client, version.SaveTime, found.formerRootID, deleted.key.DirectoryID)
-	}
 	carried, err := t.prepareCarriedVersion(deleted.key.DirectoryID, version)
 	if err = errors.Join(err, useErr, t.RequireScope(found.id)); err != nil {
 		return err
 	}
 	hasEarlierPackage := deleted.isComplete && !deleted.mayBeDeliberate && isEarlierUsed
 	isStale := check.found.state != conflict.RecordNone || hasEarlierPackage || version.ConflictOf != "" || check.replaced.isRecentArrival
+	if !isStale && member == nil {
+		if isAdded, err := t.countAddedMember(deleted, isEarlierUsed); err != nil {
+			return err
+		} else if isAdded {
+			return t.applyInSuccessor(decideCollision(carried, false), found, replacement{client: client, directoryID: deleted.key.DirectoryID, version: carried})
+		}
+	}
 	if !isStale && (member == nil || deleted.mayBeDeliberate) {
 		return t.reportUnreadTree(client, found, deleted.key.DirectoryID, version)
 	}
@@ -366,6 +370,29 @@ func (t *transaction) judgeMember(deleted replacedMember) error {
 		t.scheduleReview(&check, platform.NewID(v.config.Runtime)) // The device may have loaded the package in another office.
 	}
 	return t.applyInSuccessor(check.Decision, found, replacement{client: client, directoryID: deleted.key.DirectoryID, version: carried})
+}
+
+// countAddedMember reports whether deleted, of which its device has no record, was added to a package after the device loaded that.
+// Users also replace whole trees with such names, so it counts against maxTreeNoticeCount.
+func (t *transaction) countAddedMember(deleted replacedMember, isEarlierUsed bool) (isAdded bool, err error) {
+	found, shown := deleted.successor, deleted.shown.Version
+	isRecreated := !deleted.isComplete && shown.IsTombstone && t.volume.getAge(shown.SaveTime) <= savestep.SlowStepTimeout
+	isSave := isRecreated || deleted.isComplete && !deleted.mayBeDeliberate
+	if !isSave || !namespace.IsPackageName(found.names[len(found.names)-1]) {
+		return false, nil
+	}
+	change, err := getDirectoryChange(t.View, found.formerRootID)
+	if change == nil || change.NoticeCount+1 >= maxTreeNoticeCount {
+		return false, err
+	}
+	if isAdded = isEarlierUsed; !isAdded {
+		isAdded, err = hasOnlyEarlierRecords(t.View, deleted.client, namespace.GetLastLive(shown).SaveTime, found.formerRootID, deleted.key.DirectoryID)
+	}
+	if isAdded {
+		change.NoticeCount++
+		t.putDirectoryChange(found.formerRootID, change)
+	}
+	return isAdded, err
 }
 
 // applyInSuccessor applies decision to replaced in found. A notice stays in replaced.directoryID if found lacks that path.

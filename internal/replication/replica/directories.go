@@ -92,7 +92,7 @@ func (t *Transaction) RemoveDirectory(id uint64, user string) error {
 		lastChangeTime = max(lastChangeTime, t.GetChange(changeID).GetDirectoryOperation().GetTime())
 		return true
 	})
-	operation := &record.DirectoryOperation{Kind: record.DirectoryOperation_KIND_REMOVE, DirectoryId: directory.Id, User: user}
+	operation := &record.DirectoryOperation{Kind: record.DirectoryOperation_KIND_REMOVE, DirectoryId: directory.Id, User: user, PreviousMoveId: directory.LastMoveId}
 	for _, stream := range directory.Streams {
 		operation.Streams = append(operation.Streams, &record.InlineStream{Name: stream.Name, WriteStamp: stream.WriteStamp})
 	}

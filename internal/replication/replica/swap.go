@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"path"
 	"slices"
 
 	"sitefs/internal/filesystem/namespace"
@@ -17,7 +16,7 @@ import (
 // maxSwapFileCount bounds the files that a swap waits for. A larger directory is no package.
 const maxSwapFileCount = 4096
 
-// IsMoveAside reports whether change renames a stored directory as a swap would. The backup of a package, which has an extension, can have any name.
+// IsMoveAside reports whether change renames a stored directory as a swap would. The backup of a package can have any name.
 func (v *View) IsMoveAside(change *record.Change) bool {
 	operation := change.GetDirectoryOperation()
 	if operation.GetKind() != record.DirectoryOperation_KIND_MOVE {
@@ -31,7 +30,7 @@ func (v *View) IsMoveAside(change *record.Change) bool {
 	}
 	source, target := namespace.GetDirectoryKey(stored), namespace.NewKey(operation.ParentId, operation.Name)
 	isInTemporaryDirectory := parent != nil && namespace.IsTemporaryDirectory("", parent.Name)
-	mayBeBackup := savestep.IsDerivedName(target, source) || path.Ext(source.Name) != "" && target.DirectoryID == source.DirectoryID
+	mayBeBackup := savestep.IsDerivedName(target, source) || namespace.IsPackageName(source.Name) && target.DirectoryID == source.DirectoryID
 	return isInTemporaryDirectory || namespace.IsTemporaryDirectory(parent.GetName(), operation.Name) || source != target && mayBeBackup
 }
 

@@ -107,8 +107,27 @@ func (u *upload) newHeader(r *replica.Reconciliation, name string, entry *record
 func (u *upload) newHead(r *replica.Reconciliation, changes []*record.Change, entry *record.Entry) (head *record.Version, err error) {
 	head = proto.CloneOf(r.ResolveNames(getLastVersion(changes)))
 	markRenames(head, changes, entry)
+	if u.config.Replica.FormatVersion() >= namespace.FormatVersion3 {
+		keepConflictOf(head, changes, entry)
+	}
 	head.Predecessors, err = u.listPredecessors(r, changes)
 	return head, err
+}
+
+// keepConflictOf leaves head, which changes end with, a conflict copy if they have only written the named streams of one that was
+// not stored yet. The pending changes lack the mark, so that they are never retired as a duplicate of another site's copy.
+func keepConflictOf(head *record.Version, changes []*record.Change, entry *record.Entry) {
+	copied := entry.GetVersion()
+	if changes[0].GetFile().IsConflictCopy {
+		copied = getVersion(changes[0])
+	}
+	changesData := func(change *record.Change) bool {
+		return isTombstone(change) || namespace.GetDataID(getVersion(change)) != namespace.GetDataID(copied)
+	}
+	isStreamWrite := head.DataId != 0 && head.ConflictOf == "" && len(head.Streams) > 0 && !head.IsConfirmation
+	if isStreamWrite && namespace.IsLive(copied) && !slices.ContainsFunc(changes, changesData) {
+		head.ConflictOf = copied.ConflictOf
+	}
 }
 
 // markRenames lets the apply function pass revocations from the name of head, which changes end with, to the renamed file.

@@ -1,0 +1,8 @@
+# lead-19: a tag was lost in racing chains of renames
+
+- **Found by:** a model tester, without a script. `TestRacingRenameChainsLoseNoTag` reproduced it in 1 of 7,000 seeds.
+- **Symptom:** One site tags a file and renames it away and back. Another renames it, and puts a second file at its name. The tag was in no file.
+- **Cause:** The tag counted as transferred, because the first site's intermediate name had it. The rename back then gave way as no edit.
+- **Fix:** The transfer goes to this site's own destination first (`findStreamTarget`). No cost was measured.
+- **Remains:** Racing renames of one file still leave it under both names. Their number was not measured.
+- **Test:** `TestTagOfAFileThatIsRenamedBackFollowsARacingRename`, which failed in 10 of 10 runs without the fix.

@@ -1,0 +1,151 @@
+package scenarios
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/storage/objectstore"
+)
+
+// The tests in this file are expected failures about directories and order, like those of open_bugs_test.go.
+
+// runOpenScript runs script with $trigger replaced by trigger, or by control in the control case. prepare may be nil.
+func runOpenScript(t *testing.T, prepare func(*cluster), script, trigger, control string) {
+	if selectOpenBugCase(t) {
+		trigger = control
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		if prepare != nil {
+			prepare(c)
+		}
+		for line := range strings.Lines(strings.ReplaceAll(script, "$trigger", trigger)) {
+			c.runLine(scriptLine{"inline script", strings.TrimSpace(line)})
+		}
+	})
+}
+
+func TestCopyByAnOldPathKeepsTheArchivedOpenFile(t *testing.T) {
+	runOpenScript(t, nil, `repeat 1 A mkdir P; share P/f v1; B open h P/f read; A rename P Q; sync
+		repeat 1 $trigger; B write P/f template; B close h
+		contents => template, v1`, "B open-metadata d P; B close d", "B mkdir P")
+}
+
+func TestMovedDirectorySurvivesADeleteByALostGateway(t *testing.T) {
+	runOpenScript(t, nil, `repeat 1 A mkdir p; share p/f v1; A partition; A rename p kept; B delete-tree p; wait 10s
+		repeat 1 B $trigger; A heal; sync; wait 10s
+		tree => kept/f=v1`, "lose-disk", "crash")
+}
+
+func TestRenameOfAMergedDirectoryTakesOnlyItsOwnFiles(t *testing.T) {
+	runOpenScript(t, nil, `repeat 1 B partition; A mkdir $trigger; B mkdir $trigger; A write $trigger/a a; B write $trigger/b b; B heal; sync
+		A rename $trigger tower
+		A list tower => a`, "staging", "staging.tmp")
+}
+
+func TestDirectoryThatIsReplacedAfterHoursCopiesAnUnreadEdit(t *testing.T) {
+	runOpenScript(t, nil, `repeat 1 A mkdir p; share p/f v1; A write p/f v2; sync; wait 1m; B rename p old; B clock $trigger
+		repeat 1 B mkdir p; B write p/f edit; B delete-tree old
+		contents => edit, v2`, "2h", "1m")
+}
+
+func TestPackageSaveThatDeletesFirstAppearsWhole(t *testing.T) {
+	runOpenScript(t, nil, `repeat 1 A mkdir p.pkg; share p.pkg/f v1; A latency 50ms; A mkdir new; A write new/f v2; $trigger
+		repeat 500 wait 10ms; B exists p.pkg/f => true`,
+		"A delete-tree p.pkg; A rename new p.pkg", "A rename p.pkg old; A rename new p.pkg; A delete-tree old")
+}
+
+func TestSlowProgramReadsItsOwnTemporaryFile(t *testing.T) {
+	delay := "6m"
+	if selectOpenBugCase(t) {
+		delay = "1m"
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		c.runScript("A write data.tmp own; wait 1s; B write data.tmp other; wait " + delay)
+		user := c.gateways[0].getClient("user")
+		require.NoError(t, user.withHandle("data.tmp", vfs.OpenOptions{FollowsOwnTemporaryFile: true}, &vfs.DataOptions{}, func(handle vfs.Handle) error {
+			data, err := user.readAll(handle)
+			require.Equal(t, "own", string(data))
+			return err
+		}))
+	})
+}
+
+func TestRenameInBulkAppearsAfterAnEarlierRenameThatLosesARace(t *testing.T) {
+	runOpenScript(t, func(c *cluster) { c.gateways[1].refusePuts("first", "first (conflict B)") },
+		`repeat 1 share a v1; share b v2; B wait-ready; B partition; B crash; B wait-ready
+		repeat $trigger B write g$i v1
+		repeat 1 B rename a first; B rename b second
+		repeat $trigger B write h$i v1
+		repeat 1 wait 30s; B reconnect; wait 5s; A write first other; wait 1m
+		C exists second => false`, "20", "1")
+}
+
+func TestRenamedFileWithAnUnreadableBaseKeepsAName(t *testing.T) {
+	refusePackReads := func(c *cluster) {
+		c.gateways[1].restartWithRefusals(func(key string, isPut bool) error {
+			if isPut || !strings.Contains(key, "packs/") {
+				return nil
+			}
+			return objectstore.ErrArchived
+		})
+	}
+	runOpenScript(t, refusePackReads, `repeat 1 A write f base*3000000; sync; wait 1m; B write f:tag red; wait 3s
+		repeat 1 B rename f old; B write $trigger v2; A await $trigger v2; wait 30s
+		A count => 2`, "f", "g")
+}
+
+func TestChangeOfAnEarlyOutcomeDelaysNoOtherFile(t *testing.T) {
+	name := "other"
+	if selectOpenBugCase(t) {
+		name = "d/other"
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, true)
+		c.runScript("A mkdir d; share f v1; wait 1s")
+		c.storeWithoutOutcome("write f v2")
+		c.runScript("B read f => v2; B write f v3; B.colleague write " + name + " v1; wait 4s")
+		if c.gateways[1].site.Uploader.Statistics().PutCount == 0 {
+			t.Errorf("the put of %s has not begun, expected one put", name)
+		}
+	})
+}
+
+func TestDirectoryWithOtherRightsDoesNotWaitForTheHistoryOfAReplacedFile(t *testing.T) {
+	refusePacks := func(c *cluster) {
+		c.gateways[1].restartWithRefusals(func(key string, isPut bool) error {
+			if isPut && strings.Contains(key, "packs/") {
+				return errLinkDown
+			}
+			return nil
+		})
+	}
+	runOpenScript(t, refusePacks, `repeat 1 B mkdir p; B write p/scan v1; sync; B write p/scan scan*3000000; B delete-tree p
+		repeat 1 B mkdir $trigger; B.colleague write p/f b; wait 30s
+		A read p/f => b`, "p restricted", "p")
+}
+
+func TestMoveInASnapshotRestoresNoDeleteThatItsSiteHadSeen(t *testing.T) {
+	runOpenScript(t, nil, `repeat 1 A mkdir p; share p/f v1; share p/earlier v1; B delete p/earlier; sync; wait 1m
+		repeat 1 B partition; A rename p kept; B delete-tree p; wait 5s; $trigger; wait 2m; B heal; sync; wait 10s
+		tree => kept/f=v1`, "A trim-feed", "wait 1s")
+}
+
+func TestTemporaryFileThatIsRenamedBeforeItsRaceArrivesGetsNoCopy(t *testing.T) {
+	runOpenScript(t, nil, `repeat 1 B partition; A write data.tmp own; A open-metadata h data.tmp; wait 10s; B write data.tmp other; $trigger; B heal; wait 20s
+		repeat 1 A rename-handle h first; A close h; B rename data.tmp second; A heal
+		tree => first=own, second=other`, "A partition", "wait 1s")
+}
+
+func TestThousandsOfRenumberedFilesAppearWithin30Seconds(t *testing.T) {
+	fileCount := 2000
+	if selectOpenBugCase(t) {
+		fileCount = 100
+	}
+	checkRenumberingFreshness(t, fileCount)
+}
