@@ -381,6 +381,7 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 			o.detachOutdatedOpens()
 		}
 		o.node.mu.Unlock()
+		o.joinUnleasedCache(&options)
 		c.request.Exchange.PrepareToBlock()
 		if err := o.handle.OpenData(ctx, options); err != nil {
 			return s.convertError(err)
