@@ -17,7 +17,7 @@ import (
 	"sitefs/testbed/interleaving"
 )
 
-var interleavingCount = flag.Int("interleavings", 150, "number of cases that TestInterleavings draws from each suite, or 0 for all")
+var interleavingCount = flag.Int("interleavings", 500, "number of cases that TestInterleavings draws from each suite, or 0 for all")
 
 const (
 	blockBytes   = 512

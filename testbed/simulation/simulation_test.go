@@ -51,6 +51,7 @@ func TestSMBClientsKeepThePromises(t *testing.T) {
 		})
 	}
 	require.Positive(t, total.SaveCount)
+	require.LessOrEqual(t, total.ExcusedMixCount, int64(5), "mixes that known issues explain, in 50 seeds")
 	require.Positive(t, total.TakeoverCount)
 	require.Positive(t, total.SMB.CachedReadCount)
 	require.Positive(t, total.SMB.CachedWriteCount)

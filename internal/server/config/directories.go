@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"sitefs/internal/filesystem/namespace"
-	"sitefs/internal/server/admin/api"
 )
 
 // Directory holds the settings of a directory and everything beneath it.
@@ -26,14 +25,14 @@ type Directory struct {
 type Directories []Directory
 
 // NewMatcher returns a function that reports whether a path is beneath a directory for which isSelected holds, or nil if
-// there is no such directory. As for a command, a directory's path may have been pasted from a client of sharePaths.
-func (d Directories) NewMatcher(sharePaths api.SharePaths, isSelected func(Directory) bool) func(path string) bool {
+// there is no such directory. listPastedPaths returns what a directory's path means if it was copied from a client.
+func (d Directories) NewMatcher(listPastedPaths func(string) []string, isSelected func(Directory) bool) func(path string) bool {
 	var prefixes []string
 	for _, directory := range d {
 		if !isSelected(directory) {
 			continue
 		}
-		for _, path := range append(sharePaths.ListPastedPaths(directory.Path), strings.Trim(directory.Path, "/")) {
+		for _, path := range append(listPastedPaths(directory.Path), strings.Trim(directory.Path, "/")) {
 			prefixes = append(prefixes, strings.TrimPrefix(namespace.FoldName(path)+"/", "/"))
 		}
 	}

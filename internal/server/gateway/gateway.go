@@ -21,6 +21,7 @@ import (
 	"sitefs/internal/replication/presence"
 	"sitefs/internal/replication/relay"
 	"sitefs/internal/server/admin"
+	"sitefs/internal/server/admin/api"
 	"sitefs/internal/server/admin/audit"
 	"sitefs/internal/server/blocklist"
 	"sitefs/internal/server/config"
@@ -244,7 +245,7 @@ func (g *gateway) newSiteConfig(ctx context.Context, isNew bool) (_ site.Config,
 	g.closers = append(g.closers, g.relays, g.audit)
 	siteConfig := site.Config{Runtime: platform.System{}, Logger: g.logger, Name: c.Site, Bucket: g.requests, Prefix: c.Store.Prefix}
 	siteConfig.VFS.Audit, siteConfig.VFS.GetStoreTime = g.audit.AddEvent, g.bucket.GetServerTime
-	siteConfig.VFS.CopiesAmbiguousSaves = c.Directories.NewMatcher(c.SMB.GetSharePaths(), func(directory config.Directory) bool { return directory.CopyAmbiguousSaves })
+	siteConfig.VFS.CopiesAmbiguousSaves = g.newDirectoryMatcher(func(directory config.Directory) bool { return directory.CopyAmbiguousSaves })
 	if !isNew {
 		siteConfig.CheckVolume = g.retryWhileDenied(func(ctx context.Context) error { return g.checkVolume(ctx, g.store) })
 		siteConfig.CheckConditions = g.retryWhileDenied(func(ctx context.Context) error { return verifyBucket(ctx, g.bucket, g.store) })
@@ -273,6 +274,11 @@ func (g *gateway) newSiteConfig(ctx context.Context, isNew bool) (_ site.Config,
 		return siteConfig, err
 	}
 	return siteConfig, nil
+}
+
+// newDirectoryMatcher reads the paths of the configured directories as a command does.
+func (g *gateway) newDirectoryMatcher(isSelected func(config.Directory) bool) func(path string) bool {
+	return g.configuration.Directories.NewMatcher(api.SharePaths(g.configuration.SMB.GetSharePaths()).ListPastedPaths, isSelected)
 }
 
 // openLocalState opens the store in a directory of the state directory.

@@ -37,7 +37,7 @@ func (g *gateway) openPresence() {
 
 // newSharingCheck returns smb.Config.HasRemoteSharingConflict, which is nil unless a directory asks for it.
 func (g *gateway) newSharingCheck() func(path string, sharesWrites bool) bool {
-	isSelected := g.configuration.Directories.NewMatcher(g.configuration.SMB.GetSharePaths(), func(directory config.Directory) bool { return directory.ShareModesBetweenOffices })
+	isSelected := g.newDirectoryMatcher(func(directory config.Directory) bool { return directory.ShareModesBetweenOffices })
 	if isSelected == nil {
 		return nil
 	}
