@@ -1,11 +1,13 @@
 package scenarios
 
 import (
+	"fmt"
 	"maps"
 	"path"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -136,4 +138,24 @@ func TestRacingMoveRestoresEmptyDirectoriesAndIsReported(t *testing.T) {
 		r.runScript("wait " + r.chooseOption("1s", "1m") + "; " + partitionedSite + " heal; sync; wait 10s")
 		r.runScript("tree => kept/a/b/, kept/c/f=v1; reports => VOID_MOVE")
 	})
+}
+
+// The deletes are being stored while the gateway restores them.
+func TestRacingMoveRestoresEveryFileOfABacklog(t *testing.T) {
+	const fileCount = 120
+	for seed := range 8 {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, seed%2 == 0)
+				c.runLine(scriptLine{"inline script", "repeat 6 B mkdir p$i"})
+				for index := range fileCount {
+					c.runScript(fmt.Sprintf("B write p%d/f%d v1", 1+index%6, index))
+				}
+				c.runScript(fmt.Sprintf("sync; B latency %dms; B partition", 10+15*seed))
+				c.runLine(scriptLine{"inline script", "repeat 6 A rename p$i kept$i; B delete-tree p$i"})
+				c.runScript(fmt.Sprintf("wait 15s; B heal; sync; wait 10s; sync; C count => %d", fileCount))
+			})
+		})
+	}
 }

@@ -576,10 +576,10 @@ func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime
 			if err != nil || shown.Version.GetSaveId() != tombstone.Version.SaveId || namespace.IsDisposable(key.Name, shown.Version.Replaced) {
 				return err
 			}
-			if !shown.IsPending && wasShownAt(shown, moverPosition, nil) {
-				return nil
-			}
-			if entry, err := t.GetEntry(key); err != nil || shown.IsPending && !namespace.IsLive(entry.GetVersion()) { // The other site never had it.
+			entry, err := t.GetEntry(key)
+			isStored := !shown.IsPending || entry.GetVersion().GetSaveId() == shown.Version.SaveId // It is retired after its outcome.
+			wasSeen, wasNeverStored := isStored && entry.GetSequence() != 0 && entry.Sequence <= moverPosition, !isStored && !namespace.IsLive(entry.GetVersion())
+			if err != nil || wasSeen || wasNeverStored {
 				return err
 			}
 			restored := namespace.CopyVersion(shown.Version.Replaced)

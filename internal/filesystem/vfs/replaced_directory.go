@@ -163,11 +163,16 @@ func (t *transaction) judgeFormerFile(key namespace.Key, check *saveCheck) error
 	if err := t.judgeReplacement(check); err != nil {
 		return err
 	}
-	if check.Verdict == conflict.VerdictDiverged { // The delete of the former file, which may follow, needs no second copy.
+	isContained := check.found.state == conflict.RecordOther && check.Decision == conflict.Decision{}
+	if check.Verdict == conflict.VerdictDiverged || isContained { // The delete of the former file, which may follow, needs no copy.
 		judged := keepEvidence(newLoadRecord(version), check.found, check.Verdict)
 		judged.IsRenamedAside, judged.Time = true, t.volume.now().UnixNano()
 		t.putRecord(makeLoadKey(check.key, check.client), judged)
-	} else if check.Deferred == conflict.VerdictDiverged { // The user may be keeping the directory, or may be about to delete it.
+	}
+	if check.Verdict == conflict.VerdictDiverged {
+		return t.applyDecision(check.Decision, replacement{client: check.client, directoryID: key.DirectoryID, version: version})
+	}
+	if check.Deferred == conflict.VerdictDiverged { // The user may be keeping the directory, or may be about to delete it.
 		kept := keepEvidence(newLoadRecord(version), check.found, check.Deferred)
 		kept.DeferredVerdict, kept.Time = uint32(check.Deferred), t.volume.now().UnixNano()
 		kept.ReplacedAt = &record.FileName{DirectoryId: key.DirectoryID, Name: version.Name}
