@@ -307,7 +307,7 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 	if found.Record == nil && found.state != conflict.RecordLost || precedesRecord && !found.IsSameDevice {
 		// Any read makes a first record, and another device's newer one says nothing about this device.
 		plan.loaded = newLoadRecord(source.version)
-		plan.isLargestRead = true
+		plan.isLargestRead, plan.loaded.IsFirstRead = true, true
 		if h.followsNotification(view, source) {
 			setPrevious(plan.loaded, nil) // It does not show that the user has seen the version.
 		}

@@ -342,7 +342,8 @@ func (v *Volume) ImportLoadRecords(user, site string, records []*record.LocatedL
 				return err
 			}
 			t.putRecord(localKey, located.Record)
-			return errors.Join(t.resumeReviews(key, user), t.addDevicePath([]uint64{located.PathHash}, Client{User: user, GUID: [16]byte(located.ClientGuid)}, key.DirectoryID))
+			client := Client{User: user, GUID: [16]byte(located.ClientGuid)}
+			return errors.Join(t.amendFirstRead(key, client, located.Record), t.resumeReviews(key, user), t.addDevicePath([]uint64{located.PathHash}, client, key.DirectoryID))
 		})
 		if err != nil {
 			return err

@@ -60,6 +60,9 @@ func (t *transaction) scheduleReview(check *saveCheck, saveID uint64) {
 	evidence, found := check.evidence, check.found
 	mayHaveTravelled := !found.IsSameDevice && check.decideWithRecord(conflict.RecordOther) == conflict.VerdictDiverged
 	awaitsRecords := mayHaveTravelled && t.volume.config.Loads.RequestFetch(check.client.User)
+	if check.dependsOnLateRecord() { // Most first edits do, so they start no fetch of their own.
+		mayHaveTravelled, awaitsRecords = true, t.volume.config.Loads.IsFetching(check.client.User)
+	}
 	isDelayed := !awaitsRecords && !check.isComparisonDeferred
 	if isDelayed && (!mayHaveTravelled || !needsDelayedReview(found, check.replaced.version)) {
 		return
@@ -76,7 +79,7 @@ func (t *transaction) scheduleReview(check *saveCheck, saveID uint64) {
 
 // needsDelayedReview excludes local content, which would occupy the journal for maxRecordDelay.
 func needsDelayedReview(found deviceRecord, replaced *record.Version) bool {
-	return found.state == conflict.RecordNone && replaced.Content.GetLocalId() == 0
+	return (found.state == conflict.RecordNone || found.reliesOnFirstRead()) && replaced.Content.GetLocalId() == 0
 }
 
 func (t *transaction) putReview(review *record.SaveReview) {
@@ -235,9 +238,14 @@ func (v *Volume) selectReviewedRecord(ctx context.Context, review *record.SaveRe
 			return candidate.IsSameSite || candidate.Record.SaveTime > replaced.SaveTime
 		})
 	}
-	if review.Record != nil {
+	if judged := review.Record; judged != nil {
+		for _, late := range candidates {
+			if late.IsSameDevice && review.IsSameDevice && review.IsSameSite && review.NamesReplaced {
+				judged = cmp.Or(v.addLateRecord(judged, late.Record), judged)
+			}
+		}
 		candidates = append(candidates, conflict.Candidate{
-			Record: review.Record, NamesCurrentVersion: review.NamesReplaced,
+			Record: judged, NamesCurrentVersion: review.NamesReplaced,
 			IsSameDevice: review.IsSameDevice, IsSameSite: review.IsSameSite, IsSameAddress: review.Record.Address == client.Address,
 		})
 	}

@@ -31,6 +31,13 @@ func (e *Exchange) RequestFetch(userName string) bool {
 	return user.isFetchQueued
 }
 
+// IsFetching reports whether a fetch for the user is requested or running.
+func (e *Exchange) IsFetching(userName string) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.getUser(userName).isFetchQueued
+}
+
 // ResetFetchTime makes the next RequestFetch for the user fetch, however recent the last fetch is.
 func (e *Exchange) ResetFetchTime(userName string) {
 	e.mu.Lock()

@@ -107,8 +107,10 @@ type LoadRecord struct {
 	// With previous: the start and end offsets of the data that the device's only load of the version has left out. Empty if
 	// there is none or it is unknown. It stays in this office.
 	UnloadedRanges []int64 `protobuf:"varint,170,rep,packed,name=unloaded_ranges,json=unloadedRanges,proto3" json:"unloaded_ranges,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A read has made this record while the office knew no other of the device. One from another office may still arrive.
+	IsFirstRead   bool `protobuf:"varint,171,opt,name=is_first_read,json=isFirstRead,proto3" json:"is_first_read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadRecord) Reset() {
@@ -433,6 +435,13 @@ func (x *LoadRecord) GetUnloadedRanges() []int64 {
 		return x.UnloadedRanges
 	}
 	return nil
+}
+
+func (x *LoadRecord) GetIsFirstRead() bool {
+	if x != nil {
+		return x.IsFirstRead
+	}
+	return false
 }
 
 // ViewLayer holds ranges in which a device has the bytes of content, and not those that it has loaded.
@@ -1041,7 +1050,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xe1\r\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\x86\x0e\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -1091,7 +1100,8 @@ const file_load_proto_rawDesc = "" +
 	"\vreplaced_at\x18p \x01(\v2\x17.sitefs.record.FileNameR\n" +
 	"replacedAt\x120\n" +
 	"\x14has_unlisted_version\x18x \x01(\bR\x12hasUnlistedVersion\x12(\n" +
-	"\x0funloaded_ranges\x18\xaa\x01 \x03(\x03R\x0eunloadedRangesJ\x04\b\x03\x10\x04\"\x83\x02\n" +
+	"\x0funloaded_ranges\x18\xaa\x01 \x03(\x03R\x0eunloadedRanges\x12#\n" +
+	"\ris_first_read\x18\xab\x01 \x01(\bR\visFirstReadJ\x04\b\x03\x10\x04\"\x83\x02\n" +
 	"\tViewLayer\x120\n" +
 	"\acontent\x18\x01 \x01(\v2\x16.sitefs.record.ContentR\acontent\x12\x1b\n" +
 	"\tdata_size\x18\x02 \x01(\x03R\bdataSize\x12\x16\n" +

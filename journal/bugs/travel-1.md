@@ -1,0 +1,9 @@
+# travel-1: a scanner's read before a traveller's record arrives hides a stale save
+
+- **Found by:** The desktop matrix, in one cell of `scanner-after-travel` on an overloaded machine. Its logs were not kept; scenarios reproduce that result every time.
+- **Symptom:** The colleague's edit got neither a copy nor a notice.
+- **Cause:** The read made the device's first record in that office, which outranked the older one that arrived later.
+- **Fix:** A record says that a first read has made it. A late record of that device then becomes its previous version, at the import or in a review of the whole save.
+- **Cost:** Each first whole save of a colleague's stored version has a review after 30 minutes, which fetches that user's records. It was not measured. The matrix has as many notices as before, 266.
+- **Remains:** A record that arrives after that review, or after a partial save.
+- **Test:** `late_records.txt`, of which three cases failed without the fix.
