@@ -281,6 +281,7 @@ func (t *transaction) protectFromDelete(client Client, key namespace.Key, shown 
 		if err := t.RequireScope(saved.directoryID); err != nil {
 			return err
 		}
+		defer t.AwaitStagedCopy(key)
 		return t.applyDecision(decision, saved)
 	}
 	temporaryKey, hasTemporary := t.volume.findTemporaryFile(client, key.DirectoryID)
