@@ -11,3 +11,5 @@
   The first form of this fix reported every such save ([saves5-5](saves5-5.md)).
 - **Remains:** No copy if the content shows nothing (`damage/scan_after_recent_disk_image_gets_no_copy.py`, an expected failure), which is [K16](K16.md).
   An image of a stopped gateway that then ran only in an outage equals a clean restart, and a pair is exempt: those saves are only reported, and not after a scan.
+- **Third fix:** A recognized file-level copy now counts as such a restart, also after a clean stop and in a pair. `restore/backup_of_stopped_office_loses_load_records.py` failed without it.
+  The copies above now also follow a move of the state directory. Block images of a stopped gateway or a pair remain.

@@ -15,14 +15,12 @@ import (
 // A disk image that is newer than the site's last status has the same bytes as the disk after a crash. Clients may have
 // loaded versions between the image and the restore, so after either, a device without a load record counts as having
 // loaded an older version of any file that has changed since. The members of a pair keep each other's records instead.
+// A file-level copy is recognized, and counts as such a restart even after a clean stop or in a pair.
 
 func makeRunKey() []byte { return makeLocalKey(runTable, 0) }
 
 // updateRunState writes the state if change returns true. A full disk must not prevent a start.
 func (v *Volume) updateRunState(change func(t *transaction, state *record.RunState) bool) error {
-	if isPairMember := v.config.MayLackPeerState != nil; isPairMember {
-		return nil
-	}
 	err := v.update(func(t *transaction) error {
 		t.AllowOverflow()
 		state, err := getRecord[record.RunState](t.View, makeRunKey())
@@ -40,8 +38,15 @@ func (v *Volume) updateRunState(change func(t *transaction, state *record.RunSta
 	return err
 }
 
+func (v *Volume) isPairMember() bool { return v.config.MayLackPeerState != nil }
+
 // recordUncleanRestart must run before the replica follows the feed.
 func (v *Volume) recordUncleanRestart() error {
+	tracker := v.config.Recovery.Continuity
+	isCopy := tracker != nil && tracker.HasCopyMarker()
+	if v.isPairMember() && !isCopy {
+		return nil
+	}
 	statuses, err := v.config.Replica.ListSites()
 	if err != nil {
 		return err
@@ -58,12 +63,15 @@ func (v *Volume) recordUncleanRestart() error {
 			state.FeedTime, state.FeedPosition = cmp.Or(feedTime, now), t.Position()
 		}
 		state.LastRestartTime = now
-		return state.IsRunning
+		return state.IsRunning || isCopy
 	})
 }
 
 // markRunning sets RunState.IsRunning until ctx ends. The sync of the first load record makes that durable.
 func (v *Volume) markRunning(ctx context.Context) error {
+	if v.isPairMember() {
+		return nil
+	}
 	for _, isRunning := range []bool{true, false} {
 		if !isRunning {
 			_ = v.config.Runtime.NewEvent().Wait(ctx)
