@@ -3,8 +3,8 @@
 - **Found by:** a model tester, with real SQLite.
 - **Symptom:** A transaction committed at an isolated primary, or on the original of a restored disk. The other copy of the gateway's journal published the flushed rollback journal, and the next reader undid the commit or corrupted the database.
 - **Cause:** A rollback journal that is deleted as a draft leaves no version and no tombstone, and nothing tied a published one to the data that it belongs to.
-- **Fix:** A journal's draft records the data ID of its database. The gateway that publishes it keeps that record, adds its own saves of the database, and deletes the journal once other data keeps the database's name (`vfs/hot_journal.go`).
-  The journal must begin with SQLite's magic number, and stays in history. It is not stored before the index has caught up. That also covers another office's commit during a crash.
+- **Fix:** A journal's draft records the data ID of its database. The gateway that publishes it keeps that record, adds its own saves of the database, and deletes the journal once the database's name has data that was written without it (`vfs/hot_journal.go`, [pairs8-1](pairs8-1.md)).
+  The journal must begin with SQLite's magic number, and stays in history. It is not stored before the index has caught up. That also covers another office's commit that arrives before the journal is stored.
 - **Regression, fixed:** If the transaction was also interrupted at the isolated primary, after a flush of the database, the successor took that state for a commit and deleted the journal.
   A flush or close of the database now gives the journal's draft a new save ID. `TestHotJournalOutlastsItsTransactionAtTheOtherMember` failed without that.
 - **Cost:** One more record in the gateway's journal for each transaction, a local record for each interrupted one, and none in the bucket. The time was not measured.

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 )
@@ -67,7 +68,15 @@ func TestCommitConflictsWithAnEditOfItsInterruptedState(t *testing.T) {
 }
 
 func TestHotJournalOutlastsChangesThatKeepItsDatabase(t *testing.T) {
-	for _, sequel := range []string{"A kill", "B write db:tag tagged", "A write db:tag tagged; sync; B write db:other tagged", "B rename db moved; sync; B rename moved db"} {
+	sequels := []string{"A kill", "A write db:tag tagged; sync; B write db:other tagged"}
+	for _, sequel := range []string{
+		"X write db:tag tagged", "X rename db moved; sync; X rename moved db", "X rename db moved; X rename moved db; X write db:tag tagged",
+		"X read db; X write db ab23456789", "X read db; X delete db; sync; X write db ab23456789", "X read db; X write db.tmp ab23456789; X rename db.tmp db",
+		"X read db; X open h db write; X write-at h 0 01; X close h; sync; X open h db write; X write-at h 0 ab; X close h",
+	} {
+		sequels = append(sequels, strings.ReplaceAll(sequel, "X", "A"), strings.ReplaceAll(sequel, "X", "B"))
+	}
+	for _, sequel := range sequels {
 		t.Run(sequel, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startCluster(t, true)
@@ -81,8 +90,8 @@ func TestHotJournalOutlastsChangesThatKeepItsDatabase(t *testing.T) {
 func TestDocumentWithTheNameOfAJournalOutlastsAnEditOfItsDatabase(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, true)
-		c.runScript("share db 0123456789; A open db db write; A write db-journal my-own-notes; A kill; sync")
-		c.runScript("B read db; wait 1m; B write db later; sync; wait 1m; tree => db=later, db-journal=my-own-notes")
+		c.runScript("share db 0123456789; A partition; A open db db write; A write db-journal my-own-notes; A kill")
+		c.runScript("B read db; wait 1m; B write db later; A heal; sync; wait 1m; tree => db=later, db-journal=my-own-notes")
 	})
 }
 

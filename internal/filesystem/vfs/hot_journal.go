@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -15,7 +16,7 @@ import (
 // The rollback journal of an interrupted SQLite transaction is hot: the next reader copies its pages into the database.
 // That is right only for the data that the transaction began on or wrote here. The transaction may have committed at the other
 // member of a pair or on the original of a restored disk, which both store nothing for the journal's delete. So the
-// gateway that publishes a hot journal deletes it once other data keeps the database's name. History retains the journal.
+// gateway that publishes a hot journal deletes it once the database's name has data that was written without it. History retains it.
 
 // hotJournalTable has the directory ID and the database's folded name as its key, and a HotJournal as its value.
 const hotJournalTable = 'J'
@@ -168,6 +169,14 @@ func (v *Volume) classifyHotJournal(view *replica.View, key namespace.Key) (hotJ
 	if err != nil {
 		return hotJournalAbsent, nil, err
 	}
+	nameState, stateErr := getNameState(view, key)
+	journalEntry, entryErr := view.GetEntry(getJournalKey(key))
+	if err := errors.Join(stateErr, entryErr); err != nil {
+		return hotJournalAbsent, nil, err
+	}
+	// Once the journal is stored, any other data may descend from the interrupted state, as after a copy or half a rollback.
+	isFromOtherCopy := database.Version.GetSite() == v.config.Replica.Site() && namespace.IsSameAuthor(namespace.GetAuthor(database.Version), namespace.GetAuthor(journal.Version))
+	isJournalUnstored := journal.IsPending && namespace.GetDataID(journalEntry.GetVersion()) != tracked.DataId
 	state := hotJournalOutdated
 	switch file := v.findFile(key); {
 	case database.IsPending:
@@ -180,7 +189,7 @@ func (v *Volume) classifyHotJournal(view *replica.View, key namespace.Key) (hotJ
 		}
 	case !namespace.IsLive(database.Version), slices.Contains(tracked.DatabaseDataIds, namespace.GetDataID(database.Version)):
 		state = hotJournalValid
-	case database.Version.MovedFrom != nil: // A rename away and back gives the same bytes another data ID.
+	case database.Version.MovedFrom != nil, database.Version.SaveId == nameState.GetLocalSaveId(), !isFromOtherCopy && !isJournalUnstored:
 		state = hotJournalValid
 	case file != nil && len(file.listDirtyBranches()) > 0, v.findFile(getJournalKey(key)).isOpenForWriting(), v.hasUnrecoveredDrafts.Load():
 		state = hotJournalUndecided
