@@ -7,3 +7,8 @@
 - **Cost:** A deliberate edit in such a backup gets a copy for an hour, and a notice later.
 - **Remains:** The repair needs the swapping gateway and its disk. A save that arrives in a kept backup just before that gateway crashes gets no copy.
 - **Tests:** `TestEditOfMemberThatRacesPackageSaveEndsInThePackage` in `test/scenarios/directory_races_test.go`, `directories/package_swap_strands_edit.py`.
+
+## An empty temporary directory
+
+A model tester saw that a swap through a temporary directory left that behind after this repair. It is now removed again, at no measured cost.
+`TestLastEditsThatRaceANestedSwapEndInThePackage` failed in all 40 seeds without the fix. It did not reproduce that tester's other lead, a last edit that stayed there.

@@ -159,3 +159,30 @@ func TestRacingMoveRestoresEveryFileOfABacklog(t *testing.T) {
 		})
 	}
 }
+
+// A Mac application swaps a package through a temporary directory, while a partitioned site goes on editing it.
+func TestLastEditsThatRaceANestedSwapEndInThePackage(t *testing.T) {
+	runDirectoryRaces(t, func(r *directoryRace) {
+		const temporary = packagePath + ".sb-1-a"
+		saver := r.gateways[0].getClient("user")
+		r.writeTree(saver, packagePath, originalMembers)
+		r.waitUntilConverged()
+		r.readTree(r.gateways[1].getClient("user"), packagePath)
+		r.runScript("B latency " + r.chooseOption("1ms", "60ms", "150ms") + "; A latency " + r.chooseOption("1ms", "60ms") + "; B partition")
+		lastEdits := map[string]string{}
+		for index := range 2 + r.random.IntN(6) {
+			member := r.chooseOption("index.xml", "data/layer.bin")
+			lastEdits[member] = fmt.Sprint("edit", index)
+			r.runScript(fmt.Sprintf("B write %s/%s edit%d; wait 1s", packagePath, member, index))
+		}
+		r.runScript("A mkdir " + temporary)
+		r.writeTree(saver, temporary+"/new", originalMembers)
+		r.runScript(fmt.Sprintf("A rename %[1]s %[2]s/old; A rename %[2]s/new %[1]s; A delete-tree %[2]s; wait %[3]s; B heal", packagePath, temporary, r.chooseOption("10s", "1m")))
+
+		tree := r.readSettledTree()
+		for _, edit := range lastEdits {
+			require.True(r.t, slices.ContainsFunc(listPathsWithContent(tree, edit), isInPackage), "%s is not in the package: %v", edit, tree)
+		}
+		r.runScript(`A list "" => ` + packagePath)
+	})
+}

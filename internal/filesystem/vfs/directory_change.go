@@ -280,7 +280,10 @@ func (v *Volume) checkRemovedDirectory(ctx context.Context, directoryID uint64) 
 	case directory.IsRemoved:
 	case hasSuccessor:
 		var isRemoved bool
-		if isRemoved, err = v.evacuateDirectory(change, directoryID, directoryID); isRemoved || err != nil {
+		if isRemoved, err = v.evacuateDirectory(change, directoryID, directoryID); isRemoved && err == nil {
+			err = v.removeTemporaryParent(decodeClient(change.Client), directory.ParentId)
+		}
+		if isRemoved || err != nil {
 			break
 		}
 		fallthrough
@@ -347,7 +350,33 @@ func (v *Volume) evacuateDirectory(change *record.DirectoryChange, rootID, direc
 	if err != nil || !isRemoved {
 		return false, err
 	}
-	return true, v.update(func(t *transaction) error {
+	return true, v.removeEmptyDirectory(client, directoryID)
+}
+
+// removeTemporaryParent removes the directory with directoryID again if client has used it for a swap, and it has come back only
+// with the replaced package.
+func (v *Volume) removeTemporaryParent(client Client, directoryID uint64) error {
+	var directory *record.Directory
+	err := v.read(func(view *replica.View) (err error) {
+		if directory, err = view.GetDirectory(directoryID); directory != nil && !isTemporaryDirectoryName(view, getRequestedKey(directory)) {
+			directory = nil
+		}
+		return err
+	})
+	if directory == nil {
+		return err
+	}
+	if wasRemoved, err := v.wasRemovedBy(client, directory); !wasRemoved {
+		return err
+	}
+	if err := v.removeEmptyDirectory(client, directoryID); !errors.Is(err, ErrNotEmpty) {
+		return err
+	}
+	return nil
+}
+
+func (v *Volume) removeEmptyDirectory(client Client, directoryID uint64) error {
+	return v.update(func(t *transaction) error {
 		directory, err := t.GetDirectory(directoryID)
 		if directory == nil {
 			return err
