@@ -71,9 +71,10 @@ func TestNoticeAndCutOffSaveFollowRenames(t *testing.T) {
 	source := "plan"
 	for _, destination := range []string{"final", "d/issued", "d/as built"} {
 		alice.run(func(share *smb2.Share) error { return share.Rename(source, destination) })
-		if destination == "d/issued" {
+		switch destination {
+		case "d/issued":
 			alice.save(source, "another file")
-		} else if destination == "d/as built" {
+		case "d/as built":
 			alice.save("d/new.tmp", "another file")
 			alice.run(func(share *smb2.Share) error { return share.Rename("d/new.tmp", source) })
 		}
