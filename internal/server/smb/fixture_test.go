@@ -85,8 +85,12 @@ func (h *coldHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (i
 
 // startServer fills in the file system, the users and the shares of config.
 func startServer(t testing.TB, config Config) *testServer {
+	return startServerOfVolume(t, config, sitetest.Start(t, 1)[0].Volume)
+}
+
+func startServerOfVolume(t testing.TB, config Config, volume *vfs.Volume) *testServer {
 	released, log := make(chan struct{}), &lockedBuffer{}
-	config.FileSystem = coldFileSystem{sitetest.Start(t, 1)[0].Volume, released}
+	config.FileSystem = coldFileSystem{volume, released}
 	config.ServerGUID, config.Logger = [16]byte{1}, slog.New(slog.NewTextHandler(log, nil))
 	config.Users = []auth.User{{Name: alice.User, NTHash: alice.NTHash}, {Name: bob.User, NTHash: bob.NTHash}}
 	config.Shares = []Share{{Name: shareName}, {Name: "secret", RequireEncryption: true}}

@@ -13,6 +13,7 @@ import (
 
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/server/site/sitetest"
 	"sitefs/internal/server/smb/smbtest"
 	"sitefs/internal/server/smb/wire"
 )
@@ -66,7 +67,7 @@ func TestStateEstimatesCoverTheHeap(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			server := startServer(t, Config{MaxStateBytes: stateBytes})
+			server := startServerOfVolume(t, Config{MaxStateBytes: stateBytes}, sitetest.StartOnDisk(t).Volume)
 			client, other := server.connect(), smbtest.Connect(t, server.address, bob, shareName)
 			callSuccessfully(t, other, smbtest.NewClose(callSuccessfully(t, other, newOpen("plan")).FileID()))
 			initialBytes, count := measureLiveBytes(), 0

@@ -24,6 +24,24 @@ func Start(t testing.TB, siteCount int) []*site.Site {
 	return sites
 }
 
+// StartOnDisk runs one site whose journal and cache are in a temporary directory, and so take no memory.
+func StartOnDisk(t testing.TB) *site.Site {
+	config := configureSites(t, 1)[0]
+	disk, err := platform.OpenDirectory(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.Journal.Disk, config.Cache.Disk = disk, disk
+	started, _, stopAndWait := startSite(t, config)
+	t.Cleanup(func() {
+		stopAndWait()
+		if err := started.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return started
+}
+
 // StartStoppable is Start that also returns a function to stop each site early.
 func StartStoppable(t testing.TB, siteCount int) (_ []*site.Site, stops []func()) {
 	sites := make([]*site.Site, siteCount)
