@@ -1,8 +1,6 @@
 package vfs
 
 import (
-	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -49,7 +47,8 @@ func (v *Volume) reportInterruptedTreeDelete(event replica.Event) {
 	startTime := v.now().Add(-maxReplacementDelay).UnixNano()
 	for _, client := range clients {
 		v.background.Go(func() error {
-			var first *record.Report
+			var first *record.Version
+			var firstDirectoryID uint64
 			deletedCount := 0
 			err := v.visitDeletedTree(client, directory.Id, startTime, func(key namespace.Key, tombstone replica.Node) error {
 				deleted := tombstone.Version.Replaced
@@ -57,20 +56,17 @@ func (v *Volume) reportInterruptedTreeDelete(event replica.Event) {
 				if wasSeen || !isRestorable(key, namespace.DataSize(deleted)) || savestep.HasAsideName(deleted) {
 					return nil
 				}
-				deletedCount++
-				first = cmp.Or(first, &record.Report{
-					Id: tombstone.Version.SaveId, Kind: record.Report_KIND_POSSIBLY_OVERWRITTEN, User: client.User, DirectoryId: key.DirectoryID, Name: deleted.Name,
-				})
+				if deletedCount++; first == nil {
+					first, firstDirectoryID = deleted, key.DirectoryID
+				}
 				return nil
 			})
 			if err != nil {
 				v.config.Logger.Warn("cannot list the deleted files of a moved directory", "directory_id", directory.Id, "error", err)
 			}
 			if deletedCount > 1 {
-				first.Detail = fmt.Sprintf("this file and %d more were deleted while site %q moved their directory to %q; `sitefs restore` brings them back",
-					deletedCount-1, directory.Site, directory.Name)
 				v.updateRecords(func(t *transaction) error {
-					t.Report(first)
+					t.AddMovedTreeNotice(client.User, firstDirectoryID, first, deletedCount-1, directory)
 					return nil
 				})
 			}

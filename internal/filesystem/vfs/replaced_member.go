@@ -404,13 +404,16 @@ func (t *transaction) applyInSuccessor(decision conflict.Decision, found *succes
 }
 
 // reportUnreadTree makes a notice for a file of which the device has no record. Users replace whole trees, so the
-// last of maxTreeNoticeCount stands for all further files.
+// last of maxTreeNoticeCount stands for all further files of its author, and each other author gets one more.
 func (t *transaction) reportUnreadTree(client Client, found *successor, directoryID uint64, version *record.Version) error {
 	change, err := getDirectoryChange(t.View, found.formerRootID)
-	if change == nil || change.NoticeCount == maxTreeNoticeCount || conflict.ClassifyName(version.Name, version) == conflict.NameAuxiliary {
+	author := namespace.GetAuthor(version).User
+	if change == nil || slices.Contains(change.SummarizedAuthors, author) || t.IsDisposable(namespace.NewKey(directoryID, version.Name), version) {
 		return err
 	}
-	change.NoticeCount++
+	if change.NoticeCount = min(change.NoticeCount+1, maxTreeNoticeCount); change.NoticeCount == maxTreeNoticeCount {
+		change.SummarizedAuthors = append(change.SummarizedAuthors, author)
+	}
 	t.putDirectoryChange(found.formerRootID, change)
 	if change.NoticeCount < maxTreeNoticeCount {
 		return t.applyInSuccessor(decideCollision(version, true), found, replacement{client: client, directoryID: directoryID, version: version})

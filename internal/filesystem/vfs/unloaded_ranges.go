@@ -1,34 +1,62 @@
 package vfs
 
 import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
 
 // A read of half a file is a load. This file keeps track of the rest, which the device knows only from an earlier version.
 
-// recordUnloadedRanges sets record.LoadRecord.UnloadedRanges when the handle closes.
+// recordUnloadedRanges sets or reduces record.LoadRecord.UnloadedRanges when the handle closes.
 func (h *fileHandle) recordUnloadedRanges() {
 	h.node.mu.Lock()
-	var unloaded rangeSet
-	saveID, readerID := h.reads.saveID, h.reads.readerID
+	var gaps rangeSet
+	var isLoad bool
+	saveID, readerID, read := h.reads.saveID, h.reads.readerID, slices.Clone(h.reads.delivered)
 	if source := h.getSnapshot(); h.reads.hasStarted && source != nil && source.version.GetSaveId() == saveID {
 		size := namespace.DataSize(source.version)
-		if h.reads.delivered.countBytes() >= conflict.GetLoadBytes(size, 0) {
-			unloaded = h.reads.delivered.listGaps(0, size)
-		}
+		gaps, isLoad = read.listGaps(0, size), read.countBytes() >= conflict.GetLoadBytes(size, 0)
 	}
 	h.node.mu.Unlock()
-	if len(unloaded) == 0 || len(unloaded) > maxRecordedRangeCount {
+	if len(gaps) == 0 || len(read) == 0 {
+		return
+	}
+	// findUpdate returns the device's next record, or nil if that is unchanged.
+	findUpdate := func(view *replica.View) (*record.LoadRecord, error) {
+		loaded, err := h.volume.getOwnRecord(view, h.node.getKey(view), h.client)
+		if loaded.GetSaveId() != saveID {
+			return nil, err
+		}
+		unloaded := decodeRanges(loaded.UnloadedRanges).subtract(read)
+		if isLoad && isOfOnlyLoad(loaded) && loaded.ReaderId == readerID {
+			unloaded = gaps
+		}
+		bounds := encodeRanges(unloaded[:min(len(unloaded), maxRecordedRangeCount)])
+		if slices.Equal(bounds, loaded.UnloadedRanges) {
+			return nil, nil
+		}
+		loaded = proto.CloneOf(loaded)
+		loaded.UnloadedRanges = bounds
+		return loaded, nil
+	}
+	var updated *record.LoadRecord
+	_ = h.volume.readNode(h.node, func(view *replica.View) (err error) { // An unreadable record has no ranges.
+		updated, err = findUpdate(view)
+		return err
+	})
+	if updated == nil {
 		return
 	}
 	h.updateRecords(func(t *transaction) error {
-		localKey := makeLoadKey(h.node.getKey(t.View), h.client)
-		loaded, err := getRecord[record.LoadRecord](t.View, localKey)
-		if isOfOnlyLoad(loaded) && loaded.SaveId == saveID && loaded.ReaderId == readerID {
-			loaded.UnloadedRanges = encodeRanges(unloaded)
-			t.putRecord(localKey, loaded)
+		updated, err := findUpdate(t.View)
+		if updated != nil {
+			t.putRecord(makeLoadKey(h.node.getKey(t.View), h.client), updated)
 		}
 		return err
 	})

@@ -48,6 +48,14 @@ func (t *Transaction) AddTreeNotice(user string, directoryID uint64, replaced *r
 	t.Report(report)
 }
 
+// AddMovedTreeNotice is AddNotice for deleted and furtherCount other files, which user has deleted while another site made move.
+func (t *Transaction) AddMovedTreeNotice(user string, directoryID uint64, deleted *record.Version, furtherCount int, move *record.Directory) {
+	report := newNotice(user, directoryID, deleted)
+	report.Detail = fmt.Sprintf("%s and %d more were deleted while site %q moved their directory to %q; `sitefs restore` brings them back",
+		describeReplaced(deleted), furtherCount, move.Site, move.Name)
+	t.Report(report)
+}
+
 func newNotice(user string, directoryID uint64, replaced *record.Version) *record.Report {
 	isNamedByColleague := namespace.GetAuthor(replaced).User != replaced.User
 	return &record.Report{

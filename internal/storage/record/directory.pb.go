@@ -38,6 +38,8 @@ type DirectoryChange struct {
 	LastMoveId uint64 `protobuf:"fixed64,9,opt,name=last_move_id,json=lastMoveId,proto3" json:"last_move_id,omitempty"`
 	// The notices about its files that the client has deleted without any record of them.
 	NoticeCount uint32 `protobuf:"varint,10,opt,name=notice_count,json=noticeCount,proto3" json:"notice_count,omitempty"`
+	// The authors who have a notice that stands for all their further files.
+	SummarizedAuthors []string `protobuf:"bytes,170,rep,name=summarized_authors,json=summarizedAuthors,proto3" json:"summarized_authors,omitempty"`
 	// See VacatedName.
 	EarlySaveIds []uint64 `protobuf:"fixed64,11,rep,packed,name=early_save_ids,json=earlySaveIds,proto3" json:"early_save_ids,omitempty"`
 	// The seen_sequence of another site's move that has raced the removal, or 0.
@@ -146,6 +148,13 @@ func (x *DirectoryChange) GetNoticeCount() uint32 {
 	return 0
 }
 
+func (x *DirectoryChange) GetSummarizedAuthors() []string {
+	if x != nil {
+		return x.SummarizedAuthors
+	}
+	return nil
+}
+
 func (x *DirectoryChange) GetEarlySaveIds() []uint64 {
 	if x != nil {
 		return x.EarlySaveIds
@@ -217,7 +226,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\rsitefs.record\x1a\vlocal.proto\"\xb9\x03\n" +
+	"\x0fdirectory.proto\x12\rsitefs.record\x1a\vlocal.proto\"\xe9\x03\n" +
 	"\x0fDirectoryChange\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x125\n" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12(\n" +
@@ -233,7 +242,8 @@ const file_directory_proto_rawDesc = "" +
 	"\flast_move_id\x18\t \x01(\x06R\n" +
 	"lastMoveId\x12!\n" +
 	"\fnotice_count\x18\n" +
-	" \x01(\rR\vnoticeCount\x12$\n" +
+	" \x01(\rR\vnoticeCount\x12.\n" +
+	"\x12summarized_authors\x18\xaa\x01 \x03(\tR\x11summarizedAuthors\x12$\n" +
 	"\x0eearly_save_ids\x18\v \x03(\x06R\fearlySaveIds\x12%\n" +
 	"\x0emover_position\x18\f \x01(\x04R\rmoverPosition\"K\n" +
 	"\x12TemporaryDirectory\x12\x12\n" +

@@ -1,0 +1,7 @@
+# saves10-1: a whole read through two handles makes a needless copy
+
+- **Found by:** A model tester of the fix of [saves9-7](saves9-7.md), which caused it.
+- **Cause:** A later read of under half the file left the record's unloaded ranges as they were.
+- **Fix:** A handle subtracts its reads when it closes. Cost: one lookup at the close of each handle that has read part of a file.
+- **Remains:** The copy stays if the smaller read comes first, or its handle is still open, as after such a read alone.
+- **Test:** `test/regression/run.py saves10-1`, which failed before, and `stale_patches.txt`.
