@@ -1,8 +1,7 @@
 # lead-18: a save in progress hides another office's save for over 30 s
 
-- **Found by:** a model's fuzzer. Two scenarios now reproduce it.
-- **Showed as:** while a new file stayed open, or was flushed under a lasting lock, its office did not see another office's save to that name.
-- **Cause:** the local data keeps the name until it is published, and only that made the conflict copy.
-- **Fix:** the other office's version gets its copy after 15 s, if the local save has made no version meanwhile.
-- **Cost and limits:** the copy is needless if that save is then abandoned. A temporary name gets none, and nor does a version that arrived before a restart.
-- **Test:** `hidden_versions.txt`, whose two cases failed before.
+- **Found by:** a model's fuzzer, and again by a tester (a model) as handles3-5.
+- **Showed as:** while a new file stays open, or is flushed under a lasting lock, its office does not see another office's save to that name.
+- **Cause:** the local data keeps the name until it is published, and only that makes the conflict copy.
+- **Tried and undone:** making that copy after 15 s. The other office goes on using the name, and the copy followed neither a later stream ([handles3-1](handles3-1.md)) nor a revocation. It was also needless for equal bytes.
+- **Test:** `open_files/first_locked_flush_hides_remote_save.py`, an expected failure.

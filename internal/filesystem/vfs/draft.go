@@ -24,6 +24,28 @@ type DraftStore interface {
 type draftIndex struct {
 	mu       sync.Mutex
 	branches map[Client][]*branch // Copied on write.
+	// expiryTimes has when each client's last waitForOverwrite has expired, for overwriteWaitPause.
+	expiryTimes map[Client]time.Time
+}
+
+// overwriteWaitPause keeps a program that waits for its own overwrite from doing so for each of many files.
+const overwriteWaitPause = 10 * time.Second
+
+func (x *draftIndex) recordExpiry(client Client, now time.Time) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.expiryTimes == nil {
+		x.expiryTimes = map[Client]time.Time{}
+	}
+	maps.DeleteFunc(x.expiryTimes, func(_ Client, expiryTime time.Time) bool { return now.Sub(expiryTime).Abs() >= overwriteWaitPause })
+	x.expiryTimes[client] = now
+}
+
+func (x *draftIndex) hasRecentExpiry(client Client, now time.Time) bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	expiryTime, exists := x.expiryTimes[client]
+	return exists && now.Sub(expiryTime).Abs() < overwriteWaitPause
 }
 
 func (x *draftIndex) listBranches(client Client) []*branch {

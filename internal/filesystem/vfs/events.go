@@ -168,7 +168,6 @@ func (v *Volume) listOpenAncestors(view *replica.View, parentID uint64) (ancesto
 // that they have seen it. It uses the view, since a node may have been opened after the change.
 func (v *Volume) describeOpenFiles(view *replica.View, key namespace.Key) (event Event) {
 	for _, file := range v.listFiles(key) {
-		v.scheduleHiddenVersionCopy(file)
 		if shown, _ := file.lookup(view); namespace.IsLive(shown.Version) && event.Node == 0 {
 			v.recordRemoteChange(file, shown.Version)
 			previous := file.setKnownVersion(shown.Version)

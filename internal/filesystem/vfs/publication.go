@@ -249,7 +249,7 @@ func (v *Volume) publishEarlierDrafts(ctx context.Context, client Client, direct
 		if file == changed || file.directoryID.Load() != directoryID {
 			continue
 		}
-		if b.waitForOverwrite(ctx); file.operationLock.Acquire(ctx) != nil {
+		if b.waitForOverwrite(ctx, client); file.operationLock.Acquire(ctx) != nil {
 			continue
 		}
 		_ = b.publishIfDue(ctx, trigger) // The timer retries, and logs the error.
@@ -259,22 +259,26 @@ func (v *Volume) publishEarlierDrafts(ctx context.Context, client Client, direct
 
 // waitForOverwrite returns once the first flush of an open overwrite is followed by a write or a close, or is old enough for
 // the timer. Until then it may be the start of a save, which another program's change must not publish. The caller holds no lock.
-func (b *branch) waitForOverwrite(ctx context.Context) {
+func (b *branch) waitForOverwrite(ctx context.Context, client Client) {
+	v, hasWaited, isExpired := b.volume, false, false
 	isUndecided := func() bool {
 		b.node.mu.Lock()
 		defer b.node.mu.Unlock()
 		now := b.volume.now()
 		isHidden := b.node.overwriteStart.getRemainingTime(now) > 0 || slices.ContainsFunc(b.node.exclusions, func(e *exclusion) bool { return e.isFlushed && e.hides(b) })
-		if b.flushedOverwriter == nil || isHidden || now.Sub(b.firstFlushTime).Abs() >= openfile.IdleInterval {
+		if isExpired = now.Sub(b.firstFlushTime).Abs() >= openfile.IdleInterval; b.flushedOverwriter == nil || isHidden || isExpired {
 			return false
 		}
 		s := b.findDeviceSession("", *b.flushedOverwriter)
 		return s != nil && !s.isDirty() && s.unfinished.isOverwrite && s.unfinished.base.GetSaveId() == b.base.version.GetSaveId()
 	}
-	for backoff := (platform.Backoff{Minimum: time.Millisecond, Maximum: overwritePollInterval}); isUndecided(); {
-		if backoff.Sleep(ctx, b.volume.config.Runtime) != nil {
+	for backoff := (platform.Backoff{Minimum: time.Millisecond, Maximum: overwritePollInterval}); isUndecided(); hasWaited = true {
+		if v.draftsByClient.hasRecentExpiry(client, v.now()) || backoff.Sleep(ctx, v.config.Runtime) != nil {
 			return
 		}
+	}
+	if hasWaited && isExpired {
+		v.draftsByClient.recordExpiry(client, v.now())
 	}
 }
 

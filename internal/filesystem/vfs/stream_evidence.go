@@ -130,6 +130,12 @@ func (t *transaction) describeStreamWrite(use streamUse, size int64, replacedIDs
 // protectFileStreams judges the named streams that the draft of check has written.
 func (t *transaction) protectFileStreams(check *saveCheck) error {
 	appliedVerdict := check.Verdict
+	if appliedVerdict != conflict.VerdictDiverged && t.volume.dropsRemoteStream(check) {
+		appliedVerdict = conflict.VerdictDiverged
+		if err := t.keepUnmerged(replacement{check.client, check.key.DirectoryID, check.shown.Version, replacesStream}); err != nil {
+			return err
+		}
+	}
 	for _, write := range check.draft.GetStreamWrites() {
 		decision, err := t.judgeStreamWrite(check, write)
 		if err == nil && decision.Verdict > appliedVerdict {
@@ -141,6 +147,13 @@ func (t *transaction) protectFileStreams(check *saveCheck) error {
 		}
 	}
 	return nil
+}
+
+// dropsRemoteStream reports whether check is of a new file whose name another site's has taken since, with a named stream that
+// it lacks. Equal data excuses only the data.
+func (v *Volume) dropsRemoteStream(check *saveCheck) bool {
+	shown := check.shown.Version
+	return check.draft.GetIsNew() && namespace.IsLive(shown) && shown.Site != v.config.Replica.Site() && hasWrittenUserStream(check.incoming, shown)
 }
 
 func (t *transaction) judgeStreamWrite(check *saveCheck, write *record.StreamWrite) (conflict.Decision, error) {
