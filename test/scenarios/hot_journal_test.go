@@ -122,3 +122,15 @@ func runOnBothDisks(c *cluster) {
 	g.backup = standby
 	c.runScript("A restore; A wait-ready")
 }
+
+func TestUnstoredHotJournalGivesWayToAnotherSitesCommit(t *testing.T) {
+	for _, ending := range []string{"A close journal; A close db", "A close db; A close journal", "A close db; wait 1m; A close journal"} {
+		t.Run(ending, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, true)
+				c.runScript(transactionSteps[0] + "; B read db; A partition; A write-at db 0 ab; A write-at journal 10 more; " + ending)
+				c.runScript("wait 1m; B write db later; A heal; tree => db=later, db (conflict A)=ab23456789")
+			})
+		})
+	}
+}

@@ -176,6 +176,9 @@ func (c *commit) describeDraft(h *fileHandle, sealed *record.Version, changesDat
 	sealed.SaveId, sealed.SaveTime = draft.Id, max(v.now().UnixNano(), b.base.version.GetSaveTime()+1)
 	draft.EarlierSeriesIds = namespace.ListEarlierSeriesIDs(b.flushed, sealed)
 	draft.ReplacesFlushedData = b.flushed.GetIsDataModified() || b.flushed.GetReplacesFlushedData()
+	if !h.node.hasZeroHeader { // The database may have been closed since.
+		draft.DatabaseDataIds = b.flushed.GetDatabaseDataIds()
+	}
 	b.planSave(sealed.SaveId, c.session)
 	sealed.User, sealed.Author = client.User, namespace.NewAuthor(client.User, client.GUID, v.config.Replica.Site())
 	if !draft.IsDataModified {

@@ -103,10 +103,18 @@ func (t *transaction) trackHotJournal(key namespace.Key, draft *record.Draft, sa
 		tracked.DatabaseDataIds = append(tracked.DatabaseDataIds[max(0, len(tracked.DatabaseDataIds)+1-maxDataIDCount):], namespace.GetDataID(saved))
 		t.putHotJournal(key, tracked)
 	}
-	if len(draft.DatabaseDataIds) == 0 || namespace.DataSize(saved) == 0 || !isRollbackJournal(key) {
+	if !isRollbackJournal(key) || namespace.DataSize(saved) == 0 {
 		return nil
 	}
 	database := getDatabaseKey(key)
+	if len(draft.DatabaseDataIds) == 0 { // It may continue a journal that was published while its handle stayed open.
+		tracked, err := getRecord[record.HotJournal](t.View, makeHotJournalKey(database))
+		if tracked != nil && tracked.DataId == namespace.GetDataID(draft.Base) {
+			tracked.DataId = namespace.GetDataID(saved)
+			t.putHotJournal(database, tracked)
+		}
+		return err
+	}
 	state, err := getNameState(t.View, database)
 	if err != nil {
 		return err
@@ -171,30 +179,31 @@ func (v *Volume) classifyHotJournal(view *replica.View, key namespace.Key) (hotJ
 	}
 	nameState, stateErr := getNameState(view, key)
 	journalEntry, entryErr := view.GetEntry(getJournalKey(key))
-	if err := errors.Join(stateErr, entryErr); err != nil {
+	databaseEntry, databaseErr := view.GetEntry(key)
+	if err := errors.Join(stateErr, entryErr, databaseErr); err != nil {
 		return hotJournalAbsent, nil, err
 	}
 	// Once the journal is stored, any other data may descend from the interrupted state, as after a copy or half a rollback.
 	isFromOtherCopy := database.Version.GetSite() == v.config.Replica.Site() && namespace.IsSameAuthor(namespace.GetAuthor(database.Version), namespace.GetAuthor(journal.Version))
 	isJournalUnstored := journal.IsPending && namespace.GetDataID(journalEntry.GetVersion()) != tracked.DataId
+	isStoredEarlier := journal.Version.SaveId == tracked.DataId && databaseEntry.GetVersion().GetSaveId() == database.Version.GetSaveId() &&
+		databaseEntry.GetSequence() != 0 && databaseEntry.GetSequence() < journalEntry.GetSequence()
 	state := hotJournalOutdated
 	switch file := v.findFile(key); {
 	case database.IsPending:
-		var entry *record.Entry
-		entry, err = view.GetEntry(key)
 		if state = hotJournalValid; len(view.GetQueue(key)) > 0 {
-			if _, isRacing := replica.FindRace(view.GetQueue(key), entry); isRacing {
+			if _, isRacing := replica.FindRace(view.GetQueue(key), databaseEntry); isRacing {
 				state = hotJournalUndecided
 			}
 		}
 	case !namespace.IsLive(database.Version), slices.Contains(tracked.DatabaseDataIds, namespace.GetDataID(database.Version)):
 		state = hotJournalValid
-	case database.Version.MovedFrom != nil, database.Version.SaveId == nameState.GetLocalSaveId(), !isFromOtherCopy && !isJournalUnstored:
+	case database.Version.MovedFrom != nil, database.Version.SaveId == nameState.GetLocalSaveId(), !isFromOtherCopy && !isJournalUnstored && !isStoredEarlier:
 		state = hotJournalValid
 	case file != nil && len(file.listDirtyBranches()) > 0, v.findFile(getJournalKey(key)).isOpenForWriting(), v.hasUnrecoveredDrafts.Load():
 		state = hotJournalUndecided
 	}
-	return state, journal.Version, err
+	return state, journal.Version, nil
 }
 
 // IsHotJournalUnchecked reports whether key shows a hot journal that may be about to be deleted, and so must not be stored yet.
