@@ -10,7 +10,8 @@
 
 ## New files after a lookup
 
-- **Fix:** A client that has been told that the old name exists can create there only temporary files, lock files, and names derived from a file that it had open.
-- **Cost:** Its Save As by the old path fails, as does a save through a temporary name that is neither known nor derived from the document's.
-- **Remains:** The open file itself is replaced with a notice. A copy there would be needless for every editor, which `old_paths.txt` forbids.
+- **Fix:** If a client that has been told that the old name exists creates a file there, and that still exists 12 s later, the directory is reported. A crash in between loses the report.
+- **Failed attempt:** Refusing such names made saves fail ([tree3-3](tree3-3.md)).
+- **Cost:** A Save As by the old path is reported too.
+- **Remains:** New files still go to the renamed directory. The open file itself is replaced with a notice. A copy there would be needless for every editor, which `old_paths.txt` forbids.
 - **Tests:** `old_paths.txt`, which failed without the fix. `directories/copy_by_old_path_replaces_archived_open_file.py` is an expected failure.

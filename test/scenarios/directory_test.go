@@ -16,7 +16,7 @@ func TestRemovalBehindALongUploadDelaysNoSave(t *testing.T) {
 	scripts := map[string]struct{ duringUpload, expectedTree string }{
 		"made again": {"B mkdir p; B mkdir p/d; B.colleague write p/d/b b; A write p/d/a a; A await p/d/b b; B await p/d/a a", "p/d/a=a, p/d/b=b"},
 		"renamed elsewhere": {
-			"B partition; B mkdir p; B write p/f b; A rename p sent; A write sent/f a; wait 10s; B heal; A await p/f b", "p/f=b, sent/d/, sent/f=a",
+			"B partition; B mkdir p; B write p/f b; A rename p sent; A write sent/f a; wait 10s; B heal; A await p/f b; wait 5s", "p/f=b, sent/d/, sent/f=a",
 		},
 		"another spelling":  {"B mkdir P; wait 20s", "P/"},
 		"removed elsewhere": {"B partition; B mkdir p; A delete p/d; A delete p; wait 10s; B heal", "p/"},

@@ -61,6 +61,9 @@ func (v *Volume) restrictOldPath(view *replica.View, client Client, target *loca
 	if target.isOldPath && target.followsLookup && mayChange && options.Stream == "" && v.isDocumentOfRename(client, target) {
 		v.reportMistakenOpen(client, *target)
 	}
+	if target.isOldPath && target.followsLookup && (options.Create || options.IsForCreate) && !target.shown.IsLive() {
+		v.reportMistakenCreate(client, target)
+	}
 	isLookup := target.shown.Directory != nil && !mayChange && options.Stream == ""
 	switch {
 	case !target.isOldPath:
@@ -71,8 +74,6 @@ func (v *Volume) restrictOldPath(view *replica.View, client Client, target *loca
 			target.shown.Directory = nil
 		}
 	case target.followsLookup && mayChange && namespace.IsLive(target.shown.Version) && !v.mayReplaceAfterLookup(client, target):
-		return ErrPathNotFound
-	case target.followsLookup && (options.Create || options.IsForCreate) && !target.shown.IsLive() && !v.mayCreateAfterLookup(view, client, target):
 		return ErrPathNotFound
 	case options.Directory && !target.shown.IsLive() && (namespace.IsTemporary(target.key.Name) || isTemporaryDirectoryName(view, target.key)):
 	case options.Directory, target.shown.Directory != nil && len(target.usedAliases) > 0:

@@ -24,6 +24,9 @@ import (
 // directoryCheckDelay is the time before each attempt at a repair.
 const directoryCheckDelay = 200 * time.Millisecond
 
+// errRemovalPending delays the repair of a removal that the feed lacks so far.
+var errRemovalPending = errors.New("the removal of the directory is not stored yet")
+
 func getDirectoryChange(view *replica.View, directoryID uint64) (*record.DirectoryChange, error) {
 	return getRecord[record.DirectoryChange](view, makeLocalKey(directoryChangeTable, directoryID))
 }
@@ -290,7 +293,7 @@ func (v *Volume) checkRemovedDirectory(ctx context.Context, directoryID uint64) 
 	default:
 		err = v.update(func(t *transaction) error { return t.reportRevival(change, directory) })
 	}
-	if errors.Is(err, ErrDiskFull) || errors.Is(err, ErrNotEmpty) {
+	if errors.Is(err, ErrDiskFull) || errors.Is(err, ErrNotEmpty) || errors.Is(err, errRemovalPending) {
 		return false
 	}
 	if err != nil && ctx.Err() == nil {
@@ -599,10 +602,11 @@ func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime
 		}
 		return err
 	}
-	err := v.visitDeletedTree(client, directoryID, startTime, func(key namespace.Key, tombstone replica.Node) error {
+	_, areFilesRestored := v.restoredTreeIDs.LoadAndDelete(directoryID)
+	restoreFile := func(key namespace.Key, tombstone replica.Node) error {
 		return v.update(func(t *transaction) error {
 			shown, err := t.Lookup(key)
-			if err != nil || shown.Version.GetSaveId() != tombstone.Version.SaveId || namespace.IsDisposable(key.Name, shown.Version.Replaced) {
+			if err != nil || shown.Version.GetSaveId() != tombstone.Version.SaveId || t.IsDisposable(key, shown.Version.Replaced) {
 				return err
 			}
 			entry, err := t.GetEntry(key)
@@ -615,7 +619,7 @@ func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime
 			restored.Author, restored.DataId, restored.SaveId, restored.SaveTime = namespace.GetAuthor(restored), namespace.GetDataID(restored), 0, 0
 			return errors.Join(t.restoreDeleted(&record.Draft{DirectoryId: key.DirectoryID, Version: restored}), report(t))
 		})
-	})
+	}
 	var restoreDirectory func(id uint64) error
 	restoreDirectory = func(id uint64) error {
 		childIDs, err := v.listFormerChildIDs(id, startTime)
@@ -629,14 +633,23 @@ func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime
 			if err = errors.Join(err, lookupErr); err != nil || live != nil || !isOwnRemoval || t.WasRemovedAt(id, moverPosition) {
 				return err
 			}
+			if moverPosition != 0 && t.HasPendingRemoval(id) { // The feed before it may have the other site's removal too.
+				return errRemovalPending
+			}
 			t.ReviveDirectory(id, client.User)
 			return report(t)
 		}))
 	}
-	if err != nil {
-		return err
+	if !areFilesRestored { // A second pass could not tell the files that were never stored.
+		if err := v.visitDeletedTree(client, directoryID, startTime, restoreFile); err != nil {
+			return err
+		}
 	}
-	return restoreDirectory(directoryID)
+	err := restoreDirectory(directoryID)
+	if errors.Is(err, errRemovalPending) {
+		v.restoredTreeIDs.Store(directoryID, true)
+	}
+	return err
 }
 
 // findLiveSuccessor returns directoryID or, if a package's save has replaced and removed that, the directory that has its path.

@@ -11,7 +11,8 @@ import (
 )
 
 // Two sites' directories with one ordinary name merge, although each program may have made its own for a single save. If both
-// then create one file, the earlier program finds the other's under its name. Its rename of that file, or of the directory, fails.
+// then create one file, the earlier program finds the other's under its name. Its move of that file, or of the directory, to
+// another directory fails. Users rename both in place, as do their saves.
 
 // findDisplacedFile returns the conflict copy of a file that client has just created at file, in a directory that was new then, if
 // another site's separate file has taken the name and client has not read that. Otherwise it returns nil.
@@ -47,9 +48,20 @@ func (t *transaction) refuseDisplacingFile(client Client, file child) error {
 	return err
 }
 
-// refuseMergedDirectory is refuseDisplacingFile for the first files of directory, which client is about to rename.
-func (t *transaction) refuseMergedDirectory(client Client, directory *record.Directory) error {
-	if t.volume.now().Sub(namespace.ConvertFromFileTime(directory.Metadata.GetCreationTime())) > savestep.AbandonTimeout {
+// refuseMoveFromMergedDirectory is refuseDisplacingFile for a move of file to target that can be no step of its own save.
+func (t *transaction) refuseMoveFromMergedDirectory(client Client, file child, target namespace.Key) error {
+	if target.DirectoryID == file.key.DirectoryID || savestep.IsRenameAside(t, file.key, target) {
+		return nil
+	}
+	if isInSubdirectory, err := isBeneath(t.View, target.DirectoryID, file.key.DirectoryID); isInSubdirectory || err != nil { // That of its backups.
+		return err
+	}
+	return t.refuseDisplacingFile(client, file)
+}
+
+// refuseMergedDirectory is refuseDisplacingFile for the first files of directory, which client is about to move to parentID.
+func (t *transaction) refuseMergedDirectory(client Client, directory *record.Directory, parentID uint64) error {
+	if parentID == directory.ParentId || t.volume.now().Sub(namespace.ConvertFromFileTime(directory.Metadata.GetCreationTime())) > savestep.AbandonTimeout {
 		return nil
 	}
 	children, err := t.List(directory.Id, "", replacedPageSize)

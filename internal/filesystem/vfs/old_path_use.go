@@ -1,6 +1,8 @@
 package vfs
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -8,13 +10,15 @@ import (
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
 
 // A program asks whether a directory exists before it makes one, and Linux and macOS ask the same before each save in it. So an
 // old name exists only for a client that still has a file open that it had open at the rename. A client that has been told
-// that a directory exists may take it for a new one, so it can create or replace only the files of a save of that one, which gets a notice.
+// that a directory exists may take it for a new one, so it can replace no other file there, and that one with a notice.
+// A new file is reported too.
 
 // maxAliasOpenFileCount bounds DirectoryAlias.OpenFiles for each client.
 const maxAliasOpenFileCount = 256
@@ -29,32 +33,40 @@ type lookupKey struct {
 type oldPathLookups struct {
 	mu          sync.Mutex
 	renameTimes map[lookupKey]int64
-	// isDenied marks those of them whose last lookup has found nothing.
-	isDenied map[lookupKey]bool
+	// createdKeys holds the latest names that each device has created there, while a task of reportMistakenCreate watches them.
+	createdKeys map[lookupKey][]namespace.Key
 }
 
 func (l *oldPathLookups) addLookup(client Client, directoryID uint64, renameTime int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.renameTimes == nil {
-		l.renameTimes, l.isDenied = map[lookupKey]int64{}, map[lookupKey]bool{}
+		l.renameTimes, l.createdKeys = map[lookupKey]int64{}, map[lookupKey][]namespace.Key{}
 	}
 	l.renameTimes[lookupKey{directoryID, client.User, client.GUID}] = renameTime
-	delete(l.isDenied, lookupKey{directoryID, client.User, client.GUID})
 }
 
-func (l *oldPathLookups) addDenial(client Client, directoryID uint64) {
+// addCreatedKey reports whether no task watches the names of device yet.
+func (l *oldPathLookups) addCreatedKey(device lookupKey, key namespace.Key) (isFirst bool) {
+	const maxKeyCount = 16
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if key := (lookupKey{directoryID, client.User, client.GUID}); l.renameTimes[key] != 0 {
-		l.isDenied[key] = true
+	keys, isWatched := l.createdKeys[device]
+	if !slices.Contains(keys, key) {
+		l.createdKeys[device] = append(keys[max(0, len(keys)+1-maxKeyCount):], key)
 	}
+	return !isWatched
 }
 
-func (l *oldPathLookups) hasDenial(client Client, directoryID uint64) bool {
+// takeCreatedKeys returns the names of device, or ends their watch if there are none.
+func (l *oldPathLookups) takeCreatedKeys(device lookupKey) []namespace.Key {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.isDenied[lookupKey{directoryID, client.User, client.GUID}]
+	keys := l.createdKeys[device]
+	if l.createdKeys[device] = nil; len(keys) == 0 {
+		delete(l.createdKeys, device)
+	}
+	return keys
 }
 
 func (l *oldPathLookups) hasLookup(client Client, directoryID uint64, renameTime int64) bool {
@@ -73,7 +85,6 @@ func (l *oldPathLookups) removeEnded(aliases map[namespace.Key]*record.Directory
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	maps.DeleteFunc(l.renameTimes, func(_ lookupKey, renameTime int64) bool { return !isCurrent[renameTime] })
-	maps.DeleteFunc(l.isDenied, func(key lookupKey, _ bool) bool { return l.renameTimes[key] == 0 })
 }
 
 // listAliasOpenFiles returns the files beneath alias that client had open at the rename.
@@ -99,7 +110,6 @@ func (v *Volume) hasHandle(client Client, key namespace.Key) bool {
 func (v *Volume) answerLookup(client Client, target *location) {
 	isOpen := func(key namespace.Key) bool { return v.hasHandle(client, key) }
 	if target.isAlias && !slices.ContainsFunc(listAliasOpenFiles(target.alias, client), isOpen) {
-		v.oldPathLookups.addDenial(client, target.shown.Directory.Id)
 		target.shown.Directory = nil
 		return
 	}
@@ -115,17 +125,51 @@ func (v *Volume) mayReplaceAfterLookup(client Client, target *location) bool {
 	return v.isChangedSinceRename(client, target) || namespace.IsDisposable(target.key.Name, version) || slices.ContainsFunc(listAliasOpenFiles(target.alias, client), isDocumentOrBackup)
 }
 
-// mayCreateAfterLookup reports whether the free name at target can belong to a save that client had begun under the old path.
-func (v *Volume) mayCreateAfterLookup(view *replica.View, client Client, target *location) bool {
+// reportMistakenCreate reports the renamed directory if the name at target, which client is creating after a lookup, outlasts a
+// save. A temporary file can have any name, so its create is also that of a copy into a new directory.
+func (v *Volume) reportMistakenCreate(client Client, target *location) {
 	isNamedAfter := func(document namespace.Key) bool {
 		return document.DirectoryID == target.key.DirectoryID && strings.Contains(target.key.Name, document.Name) || savestep.IsBackupRename(document, target.key)
 	}
-	if v.oldPathLookups.hasDenial(client, target.alias.DirectoryId) { // A program that needed a new directory would have made one.
-		return true
+	isAuxiliary := namespace.IsEphemeral(target.key.Name) || namespace.IsTemporary(target.key.Name)
+	if isAuxiliary || v.isChangedSinceRename(client, target) || slices.ContainsFunc(listAliasOpenFiles(target.alias, client), isNamedAfter) {
+		return
 	}
-	isAuxiliary := namespace.IsEphemeral(target.key.Name) || savestep.IsTemporaryLocation(view, target.key) || isTemporaryDirectoryName(view, target.key)
-	return isAuxiliary || v.isChangedSinceRename(client, target) || v.findFile(target.key).reservesName() ||
-		slices.ContainsFunc(listAliasOpenFiles(target.alias, client), isNamedAfter)
+	alias, device := target.alias, lookupKey{target.alias.DirectoryId, client.User, client.GUID}
+	if !v.oldPathLookups.addCreatedKey(device, target.key) {
+		return
+	}
+	v.background.Go(func() error {
+		for {
+			keys := v.oldPathLookups.takeCreatedKeys(device)
+			if len(keys) == 0 || platform.Sleep(v.lifetime, v.config.Runtime, savestep.SlowStepTimeout) != nil {
+				return nil
+			}
+			v.updateRecords(func(t *transaction) error { return t.reportCreatedFile(device, alias, keys) })
+		}
+	})
+}
+
+// reportCreatedFile reports the first of keys that is live. Those that are still open are watched again.
+func (t *transaction) reportCreatedFile(device lookupKey, alias *record.DirectoryAlias, keys []namespace.Key) error {
+	for _, key := range keys {
+		shown, err := t.Lookup(key)
+		directory, directoryErr := t.GetDirectory(alias.DirectoryId)
+		if err = errors.Join(err, directoryErr); err != nil || directory == nil {
+			return err
+		}
+		if t.volume.findFile(key) != nil {
+			t.volume.oldPathLookups.addCreatedKey(device, key)
+		} else if shown.IsLive() {
+			t.Report(&record.Report{
+				Id: namespace.DeriveFileID(uint64(alias.RenameTime), namespace.NewKey(directory.Id, device.user)), Kind: record.Report_KIND_VOID_MOVE,
+				User: device.user, DirectoryId: directory.ParentId, Name: directory.Name,
+				Detail: fmt.Sprintf("%q, and perhaps more, was created here by the former name %q, and may be meant for a new directory", key.Name, alias.Name),
+			})
+			return nil
+		}
+	}
+	return nil
 }
 
 func (v *Volume) isChangedSinceRename(client Client, target *location) bool {

@@ -90,6 +90,9 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	if err := t.RequireScope(target.key.DirectoryID); err != nil {
 		return err
 	}
+	if err := t.refuseMoveFromMergedDirectory(h.client, child{key: sourceKey, name: source.Version.Name, shown: source}, target.key); err != nil {
+		return err
+	}
 	if namespace.IsDeletedName(target.name) {
 		err = t.protectFromDelete(h.client, sourceKey, source)
 	} else if savestep.IsBackupRename(sourceKey, target.key) || source.IsPending && savestep.IsRenameAside(t, sourceKey, target.key) {

@@ -147,11 +147,7 @@ func (t *transaction) refuseOtherTemporaryFile(h *fileHandle, key namespace.Key,
 	if h.isExchangedRemoteFile || key != h.openedKey || isWrittenBy(shown.Version, h.client) {
 		return nil
 	}
-	file := child{key: key, name: shown.Version.Name, shown: shown}
-	if !namespace.IsTemporary(key.Name) {
-		return t.refuseDisplacingFile(h.client, file)
-	}
-	copied, err := t.volume.findOwnTemporaryCopy(t.View, h.client, file, recordLifetime)
+	copied, err := t.volume.findOwnTemporaryCopy(t.View, h.client, child{key: key, name: shown.Version.Name, shown: shown}, recordLifetime)
 	if copied != nil {
 		return fmt.Errorf("rename %q, which is another site's, while this client's file is %q: %w", shown.Version.Name, copied.storedName, ErrNotFound)
 	}

@@ -83,6 +83,8 @@ type Volume struct {
 	oldPathLookups oldPathLookups
 	// keptDirectoryIDs changes like aliases. It holds the directories for which isKeptAfterSwap holds.
 	keptDirectoryIDs map[uint64]bool
+	// restoredTreeIDs holds the IDs of the directories whose files are restored, while their subdirectories wait.
+	restoredTreeIDs sync.Map
 	// directoryChecks holds the IDs for checkRemovedDirectory.
 	directoryChecks *timerQueue[uint64]
 

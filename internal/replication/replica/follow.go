@@ -28,7 +28,7 @@ func (r *Replica) ApplyBatches(ctx context.Context, batches []*record.Batch, las
 	if err != nil {
 		return err
 	}
-	r.sequences.addBatches(batches)
+	r.sequences.addBatches(batches, r.config.Site)
 	r.lockAll()
 	defer r.unlockAll()
 	r.moverPositions = collectMoverPositions(batches)

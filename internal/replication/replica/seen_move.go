@@ -12,24 +12,29 @@ const sequenceSizeBytes = 64
 
 type recentSequences struct {
 	// seenBySaveID holds Version.seen_sequence, moveByOperationID the sequence of the first batch with each move, and
-	// removalByDirectoryID that of the last batch with a removal of each directory.
+	// removalByDirectoryID that of the last batch with this site's removal of each directory.
 	seenBySaveID, moveByOperationID, removalByDirectoryID kv.Cache[uint64, uint64]
+	// isRemovedElsewhere holds the IDs of the directories that another site has removed.
+	isRemovedElsewhere kv.Cache[uint64, bool]
 }
 
 func newRecentSequences() *recentSequences {
 	s := &recentSequences{}
 	s.seenBySaveID.MaxBytes, s.moveByOperationID.MaxBytes, s.removalByDirectoryID.MaxBytes = 1<<20, 1<<20, 1<<20
+	s.isRemovedElsewhere.MaxBytes = 1 << 20
 	return s
 }
 
-func (s *recentSequences) addBatches(batches []*record.Batch) {
+func (s *recentSequences) addBatches(batches []*record.Batch, ownSite string) {
 	for _, batch := range batches {
 		for _, submission := range batch.Submissions {
 			for _, item := range submission.Records {
 				if version := item.GetOutcome().GetVersion(); version.GetSeenSequence() != 0 {
 					s.seenBySaveID.Set(version.SaveId, version.SeenSequence, sequenceSizeBytes)
 				}
-				if operation := item.GetDirectoryOperation(); operation.GetKind() == record.DirectoryOperation_KIND_REMOVE {
+				if operation := item.GetDirectoryOperation(); operation.GetKind() == record.DirectoryOperation_KIND_REMOVE && submission.Site != ownSite {
+					s.isRemovedElsewhere.Set(operation.DirectoryId, true, sequenceSizeBytes)
+				} else if operation.GetKind() == record.DirectoryOperation_KIND_REMOVE {
 					s.removalByDirectoryID.Set(operation.DirectoryId, batch.Sequence, sequenceSizeBytes)
 				} else if operation.GetKind() == record.DirectoryOperation_KIND_MOVE {
 					if _, isRepeated := s.moveByOperationID.Get(operation.OperationId); !isRepeated {
@@ -65,11 +70,19 @@ func (v *View) IsSavedAfterMove(saveID uint64, directory *record.Directory) bool
 	return seenSequence != 0 && seenSequence >= moveSequence
 }
 
-// WasRemovedAt reports whether the feed is known to have had the last removal of directoryID at position.
+// WasRemovedAt reports whether the feed is known to have had this site's removal of directoryID at position, or has another site's.
 func (v *View) WasRemovedAt(directoryID, position uint64) bool {
+	if isRemoved, _ := v.replica.sequences.isRemovedElsewhere.Get(directoryID); isRemoved {
+		return true
+	}
 	sequence, isKnown := v.replica.sequences.removalByDirectoryID.Get(directoryID)
 	if !isKnown {
 		sequence = v.replica.loadedPosition
 	}
-	return v.replica.pending.getPendingRemoval(directoryID) == nil && position != 0 && sequence <= position
+	return !v.HasPendingRemoval(directoryID) && position != 0 && sequence <= position
+}
+
+// HasPendingRemoval reports whether the last pending operation on directoryID removes it.
+func (v *View) HasPendingRemoval(directoryID uint64) bool {
+	return v.replica.pending.getPendingRemoval(directoryID) != nil
 }

@@ -21,7 +21,7 @@ var reportExplanations = map[record.Report_Kind]string{
 	record.Report_KIND_UNPROVEN_SAVE:             "Saves from this computer, for up to a day after this one, may lack edits that another program or computer saved.",
 	record.Report_KIND_REPLACED_AUXILIARY_FILE:   "Two offices saved this file at once. It is named like a lock file, a cache or a backup, so it got no conflict copy.",
 	record.Report_KIND_POSSIBLY_INTERRUPTED_SAVE: "This file was deleted, which may have been the first step of a save that could not go on.",
-	record.Report_KIND_VOID_MOVE:                 "This directory was not renamed or moved, because another office had changed it first. Or it was deleted, and has come back because another office had moved it or saved in it.",
+	record.Report_KIND_VOID_MOVE:                 "This directory was not renamed or moved, because another office had changed it first. Or it was deleted, and has come back because another office had moved it or saved in it. Or files were created in it by its former name.",
 }
 
 // reportRow is a cut-off save or a notice of which the user is an author.
