@@ -63,6 +63,9 @@ func (r *Reader) RestrictFileAccess(ctx context.Context, directoryID uint64, ver
 	if !isUserSave || !isReplacement {
 		result, err = r.restrictByStates(states, descriptors, presentIndex, isUserSave)
 	}
+	if err == nil && shown.Version.GetIsRenamed() && present.DirectoryID != destination.DirectoryID { // Revocations here have missed it since its move.
+		result, err = r.restrictToReaders(result, destination.DirectoryID, shown.Version.SaveTime)
+	}
 	if len(version.Metadata.GetSecurityDescriptor()) == 0 && present.DirectoryID == directoryID && bytes.Equal(result, descriptors[0]) {
 		return nil, err
 	}

@@ -156,7 +156,7 @@ type RevocationRule struct {
 	IncludesOwner bool
 	// ExcludesSaves leaves out the change of the owner that each save by another user's temporary file makes.
 	ExcludesSaves bool
-	// KeepsInheritance makes Apply use RestrictWithInheritance.
+	// KeepsInheritance selects the rules of format version 5: Apply uses RestrictWithInheritance, and omits the changes of other branches.
 	KeepsInheritance bool
 }
 
@@ -256,8 +256,37 @@ func (r RevocationRule) Apply(metadata, other *record.Metadata) *record.Metadata
 	if r.IncludesOwner {
 		descriptor = replaceOwner(descriptor, merged.SecurityDescriptor)
 	}
-	restricted.SecurityDescriptor = r.Restrict(descriptor, merged.SecurityDescriptor)
+	limit := merged.SecurityDescriptor
+	if r.KeepsInheritance {
+		limit = addSeparatelyRevokedRights(limit, metadata, other)
+	}
+	restricted.SecurityDescriptor = r.Restrict(descriptor, limit)
 	return restricted
+}
+
+// addSeparatelyRevokedRights returns limit with the grants of metadata that other has lost only by changes which are not meant for it.
+func addSeparatelyRevokedRights(limit []byte, metadata, other *record.Metadata) []byte {
+	descriptor := parseDescriptor(limit)
+	if !HasSeparateChange(metadata, other) || descriptor == nil || descriptor.DACL == nil || other.UnlistedAccessStamp > metadata.UnlistedAccessStamp {
+		return limit
+	}
+	var separate, shared accessChanges
+	for _, change := range accessChanges(other.AccessChanges).subtract(metadata.AccessChanges) {
+		if isSeparateBranch(metadata, change) {
+			separate = append(separate, change)
+		} else {
+			shared = append(shared, change)
+		}
+	}
+	separateMasks, sharedMasks := separate.sumRights().lostByEntry, shared.sumRights().lostByTrustee
+	for _, entry := range listEntries(parseDACL(metadata.SecurityDescriptor)) {
+		mask := entry.Mask & separateMasks[hashEntry(entry)] &^ sharedMasks[hashTrustee(entry.SID)] &^ sharedMasks[allUsersHash]
+		if entry.Type == security.ACEAllow && mask != 0 {
+			descriptor.DACL.Entries = append(descriptor.DACL.Entries, withMask(entry, mask))
+		}
+	}
+	extended, _ := encodeDescriptor(*descriptor)
+	return extended
 }
 
 // Restrict returns descriptor without the access that limit does not grant.

@@ -42,6 +42,15 @@ func NewRestoredOrigin(restored, source *record.Metadata) *record.Metadata {
 	return origin
 }
 
+// JoinLineage returns metadata, that of a new file, as a member of the lineage of documentID. Its descriptor must account for the
+// access changes of seen, which may be nil.
+func JoinLineage(metadata *record.Metadata, documentID uint64, seen *record.Metadata) *record.Metadata {
+	joined := CopyMetadata(metadata)
+	copySecurity(joined, AccessRights(metadata, seen))
+	joined.SecurityDescriptor, joined.RestoredDocumentId = metadata.SecurityDescriptor, documentID
+	return joined
+}
+
 // ListLineageIDs returns the document of metadata, which may be nil, and, if it began as a conflict copy, the one that was copied.
 func ListLineageIDs(metadata *record.Metadata) []uint64 {
 	return slices.DeleteFunc([]uint64{GetDocumentID(metadata), metadata.GetCopiedDocumentId()}, func(id uint64) bool { return id == 0 })

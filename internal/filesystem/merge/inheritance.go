@@ -150,8 +150,9 @@ func InheritLaterGrants(encoded []byte, isDirectory bool, directories []*record.
 	return extended, nil
 }
 
-// ListLostWriteRights returns, for each trustee in the DACL of directory, the rights other than reading that it has lost
-// after stamp and that a new file there would not give it. If the list of changes is incomplete, any right may be lost.
+// ListLostWriteRights returns, for each trustee in the DACL of directory, the rights that it has lost after stamp and that a new
+// file there would not give it. Reading counts only if a listed change has taken it from that trustee. If the list of changes is
+// incomplete, any other right may be lost.
 func ListLostWriteRights(directory *record.Metadata, stamp int64) map[security.SID]uint32 {
 	const readMask = security.FileGenericRead | security.FileGenericExecute
 	entries := listEntries(parseDACL(directory.GetSecurityDescriptor()))
@@ -173,7 +174,7 @@ func ListLostWriteRights(directory *record.Metadata, stamp int64) map[security.S
 		if getUnlistedStamp(directory) > stamp {
 			lostMask = security.FileAllAccess
 		}
-		lostMasks[entry.SID] = lostMask &^ readMask &^ ((allowedMasks[hash] | allowedMasks[allUsersHash]) &^ deniedMasks[hash])
+		lostMasks[entry.SID] = (lostMask&^readMask | changed.lostByTrustee[hash]) &^ ((allowedMasks[hash] | allowedMasks[allUsersHash]) &^ deniedMasks[hash])
 	}
 	return lostMasks
 }

@@ -59,7 +59,9 @@ func (u objectUpdate) applyFileAccess(ctx context.Context, head *record.Version)
 	if len(descriptor) > 0 {
 		metadata.SecurityDescriptor = descriptor
 	}
-	metadata, err = u.restrictByLineage(metadata, head)
+	if metadata, err = u.restrictByLineage(metadata, head); err == nil && u.index.FormatVersion() >= namespace.FormatVersion5 {
+		metadata = merge.JoinLineage(metadata, u.lineageID, namespace.GetLastLive(head).GetMetadata())
+	}
 	return namespace.WithMetadata(u.version, metadata), err
 }
 

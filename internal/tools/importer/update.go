@@ -69,7 +69,7 @@ func (u objectUpdate) storeVersion(ctx context.Context) error {
 			}
 			return u.adoptAsConflictCopy(ctx, u.directoryID, restricted)
 		}
-		if namespace.IsLive(head) && !u.hasBaseData(head) {
+		if namespace.IsLive(head) && !u.hasBaseData(head) && !u.isEarlierImport(head) {
 			if !hasConflict {
 				hasConflict = true
 				u.conflictCount.Add(1)
@@ -108,6 +108,12 @@ func (u objectUpdate) hasMoreLimits(restricted, head *record.Version) bool {
 // hasBaseData reports whether a live head has the data that was imported before, whatever its named streams.
 func (u objectUpdate) hasBaseData(head *record.Version) bool {
 	return u.baseHash != nil && (bytes.Equal(head.Content.GetHash(), u.baseHash) || namespace.GetDataID(head) == u.baseSaveID)
+}
+
+// isEarlierImport reports whether an interrupted run has put head for an earlier write of the same key.
+func (u objectUpdate) isEarlierImport(head *record.Version) bool {
+	location := head.Content.GetLocation()
+	return location.GetIsAdopted() && head.SaveId == deriveID("save", location.VersionId, u.version.Content.Location.Key) && head.SaveTime < u.listingStart.UnixNano()
 }
 
 // succeedHead returns the version as a save over head, which keeps the file's identity and security.
