@@ -10,3 +10,5 @@
 - **Rejected without building.** Exempting the new file's ID fails at its next save by temporary file. Listing the revocation as seen in the new file would pass that on to a racing edit, in the merge.
 - **Limits.** A file that is saved after the restriction is [links3-4](links3-4.md). If the new file also lacks another revocation of the document, it gets both.
 - **Tests.** `access/archive_restriction_in_backlog_lands_on_document.py`, and the last three scenarios of `lineage.txt`.
+- **Second fix.** From format version 5, a revocation that reaches a branch leaves it the grants that only the changes of other branches have removed. A denial that those add still reaches it. Cost: none measured.
+  `access/new_file_gets_both_revocations_of_archive.py` failed without the fix.

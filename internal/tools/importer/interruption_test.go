@@ -69,6 +69,22 @@ func TestRunsAfterInterruptedUpdatesKeepUsersChanges(t *testing.T) {
 	}
 }
 
+func TestRunRightAfterAnInterruptedUpdateMakesNoCopy(t *testing.T) {
+	runWithGateway(t, func(t *testing.T, v *gatewayVolume) {
+		v.putObject("plan", "first")
+		v.runImport(v.newConfig())
+		v.putObject("plan", "second")
+		ctx, cancel := context.WithCancel(t.Context())
+		config := v.newConfig()
+		config.Bucket = cancelingBucket{v.bucket, prefix + namespace.NewKey(namespace.RootID, "plan").ObjectKey(), cancel}
+		require.Error(t, New(config).Run(ctx))
+		time.Sleep(time.Second)
+		v.putObject("plan", "third")
+		v.runImport(v.newConfig())
+		v.requireTree(map[string]string{"plan": "third"})
+	})
+}
+
 func TestRunAfterAnInterruptionSkipsDeletedKeys(t *testing.T) {
 	runWithVolume(t, func(t *testing.T, v volume) {
 		for _, key := range []string{"plan", "hr/salaries", "purged"} {
