@@ -9,7 +9,7 @@ from revocation_harness import *
 def run(cluster):
     alice, carol = prepare_directories(cluster, ["project"])
     path = "project/~WRD0001.tmp"
-    carol.write_file(path, make_content("next content"), carol.get_acl("project/fees.docx"))
+    carol.write_file(path, make_content("next content"), allow_users("alice", "bob", "carol"))
     drain_site(cluster, 1)
     wait_until(lambda: len(alice.list_directory("project")) == 2)
     alice.set_acl("project/fees.docx", WITHOUT_BOB)
