@@ -43,6 +43,12 @@ func (r *Reader) ListSuccessors(ctx context.Context, version Version) ([]Success
 // addInheritedState adds, as the oldest successor, what version inherited when it was replaced, if it stores no descriptor
 // and inherits another now. Unless its replacement has recorded that, it follows from the changes of its directories.
 func (s *successorSearch) addInheritedState(version Version) error {
+	isLive := func(successor Successor) bool {
+		return successor.isLive && merge.IsSameDocument(successor.Metadata, version.GetMetadata())
+	}
+	if s.replacement == nil && !slices.ContainsFunc(s.successors, isLive) { // The delete of a temporary name need not be stored.
+		s.replacement = s.lastRename
+	}
 	if s.replacement == nil || !namespace.IsLive(version.Version) || len(version.Metadata.GetSecurityDescriptor()) > 0 {
 		return nil
 	}
@@ -120,6 +126,8 @@ type successorSearch struct {
 	start      Version
 	// replacement is the version that has replaced or deleted start, also under a later name, or nil.
 	replacement *record.Version
+	// lastRename is the tombstone that start has left at the last name that it is known to have had, or nil.
+	lastRename *record.Version
 	// hasFile holds the result of visitName for each visited name.
 	hasFile map[namespace.Key]bool
 }
@@ -167,6 +175,9 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 		isLast := index == len(versions)-1 || index == storedCount-1
 		if !isLast && !endsFile(version, versions[index+1]) {
 			continue
+		}
+		if version.IsRenamed && s.hasStartContent(version) {
+			s.lastRename = version
 		}
 		isFollowed := false
 		if version.MovedTo != nil && !isBackupOfSave(versions[index:]) {

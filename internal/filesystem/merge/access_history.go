@@ -38,7 +38,7 @@ const (
 func newAccessChange(previous, changed *record.Metadata) *record.AccessChange {
 	before, after := previous.SecurityDescriptor, changed.SecurityDescriptor
 	change := &record.AccessChange{
-		Stamp: changed.SecurityStamp, DescriptorHash: crc32.ChecksumIEEE(slices.Concat(before, after)), Rights: listRightsChanges(before, after), FileId: changed.FileId,
+		Stamp: changed.SecurityStamp, DescriptorHash: hashDescriptors(before, after), Rights: listRightsChanges(before, after), FileId: changed.FileId,
 		ParentIds: accessChanges(previous.AccessChanges).listHeadIDs(),
 	}
 	old, next := cmp.Or(parseDescriptor(before), &security.Descriptor{}), cmp.Or(parseDescriptor(after), &security.Descriptor{})
@@ -68,6 +68,10 @@ func listRightsChanges(before, after []byte) (changes []*record.RightsChange) {
 		return cmp.Or(cmp.Compare(a.EntryHash, b.EntryHash), cmp.Compare(a.GainedMask, b.GainedMask))
 	})
 	return changes
+}
+
+func hashDescriptors(before, after []byte) uint32 {
+	return crc32.ChecksumIEEE(slices.Concat(before, after))
 }
 
 func hashEntry(entry security.ACE) uint32 {

@@ -27,8 +27,20 @@ func IsRecreated(version *record.Version, creationTime int64) bool {
 // ListRevokingDocumentIDs returns the documents whose revocations can reach the file of metadata, which may be nil.
 func ListRevokingDocumentIDs(metadata *record.Metadata) []uint64 {
 	ids := ListLineageIDs(metadata)
-	if id := metadata.GetRestoredDocumentId(); id != 0 && !slices.Contains(ids, id) {
-		ids = append(ids, id)
+	for _, id := range metadata.GetRestoredDocumentIds() {
+		if !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// appendRestoredDocumentID returns the restored documents of source, which may be nil, followed by id. The first is never dropped.
+func appendRestoredDocumentID(source *record.Metadata, id uint64) []uint64 {
+	const maxCount = 8
+	ids := append(slices.Clone(source.GetRestoredDocumentIds()), id)
+	if len(ids) > maxCount {
+		return slices.Delete(ids, 1, 2)
 	}
 	return ids
 }
@@ -37,7 +49,7 @@ func ListRevokingDocumentIDs(metadata *record.Metadata) []uint64 {
 // It lists the access changes of source, which therefore count as seen.
 func NewRestoredOrigin(restored, source *record.Metadata) *record.Metadata {
 	origin := CopyMetadata(restored)
-	origin.DocumentId, origin.RestoredDocumentId = 0, GetDocumentID(source)
+	origin.DocumentId, origin.RestoredDocumentIds = 0, appendRestoredDocumentID(source, GetDocumentID(source))
 	copySecurity(origin, source)
 	return origin
 }
@@ -47,7 +59,7 @@ func NewRestoredOrigin(restored, source *record.Metadata) *record.Metadata {
 func JoinLineage(metadata *record.Metadata, documentID uint64, seen *record.Metadata) *record.Metadata {
 	joined := CopyMetadata(metadata)
 	copySecurity(joined, AccessRights(metadata, seen))
-	joined.SecurityDescriptor, joined.RestoredDocumentId = metadata.SecurityDescriptor, documentID
+	joined.SecurityDescriptor, joined.RestoredDocumentIds = metadata.SecurityDescriptor, appendRestoredDocumentID(seen, documentID)
 	return joined
 }
 

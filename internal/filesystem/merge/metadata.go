@@ -20,7 +20,7 @@ func CopyMetadata(metadata *record.Metadata) *record.Metadata {
 	copied := &record.Metadata{
 		FileId: metadata.GetFileId(), DocumentId: metadata.GetDocumentId(), BranchId: metadata.GetBranchId(),
 		CopiedDocumentId: metadata.GetCopiedDocumentId(), WinnerDocumentId: metadata.GetWinnerDocumentId(),
-		Inheritance: metadata.GetInheritance(), CreationSequence: metadata.GetCreationSequence(), RestoredDocumentId: metadata.GetRestoredDocumentId(),
+		Inheritance: metadata.GetInheritance(), CreationSequence: metadata.GetCreationSequence(), RestoredDocumentIds: metadata.GetRestoredDocumentIds(),
 	}
 	CopyTimes(copied, metadata)
 	copyAttributes(copied, metadata)
@@ -121,7 +121,7 @@ func Includes(stored, change *record.Metadata) bool {
 func Derive(next, previous *record.Metadata, now int64) *record.Metadata {
 	derived := CopyMetadata(next)
 	derived.BranchId, derived.Inheritance = cmp.Or(derived.BranchId, previous.GetBranchId()), previous.GetInheritance()
-	derived.RestoredDocumentId = previous.GetRestoredDocumentId()
+	derived.RestoredDocumentIds = previous.GetRestoredDocumentIds()
 	copyAttributes(derived, previous)
 	copySecurity(derived, previous)
 	derived.Attributes = next.GetAttributes()

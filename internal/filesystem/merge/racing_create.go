@@ -31,27 +31,44 @@ func InheritUnseenRevocations(created, parent *record.Metadata, inheritance *rec
 	return inheritRevocations(created, parent, unseen, isDirectory)
 }
 
-// ListAddedRevocations returns the revocations that the directory with metadata has, and that previous lacked. It omits those
-// whose feed position is unknown.
-func ListAddedRevocations(previous, metadata *record.Metadata) []*record.AccessChange {
-	return slices.DeleteFunc(RevocationRule{}.ListLacking(previous, metadata), func(change *record.AccessChange) bool { return change.SeenSequence == 0 })
+// ListAddedChanges returns the changes of the DACL that the directory with metadata has, and that previous lacked. It omits those
+// whose site or feed position is unknown.
+func ListAddedChanges(previous, metadata *record.Metadata) []*record.AccessChange {
+	added := accessChanges(ListDACLChanges(metadata)).subtract(previous.GetAccessChanges()).selectAfter(previous.GetUnlistedAccessStamp())
+	return slices.DeleteFunc(added, func(change *record.AccessChange) bool { return change.Site == "" || change.SeenSequence == 0 })
 }
 
-// InheritLateRevocations returns stored, the metadata of a file or directory from site, without the rights that those of
-// revocations have taken on parent whose authors had not received its creation.
-func InheritLateRevocations(stored, parent *record.Metadata, revocations []*record.AccessChange, site string, isDirectory bool) *record.Metadata {
-	unseen := slices.DeleteFunc(selectForeignRevocations(revocations, site), func(change *record.AccessChange) bool {
-		return change.SeenSequence >= stored.GetCreationSequence()
+// InheritLateChanges returns stored, the metadata of a file or directory from site, after those of changes, a result of ListAddedChanges
+// for parent, whose authors had not received its creation. A grant only gives back what such a revocation has taken.
+func InheritLateChanges(stored, parent *record.Metadata, changes []*record.AccessChange, site string, isDirectory bool) *record.Metadata {
+	unseen := slices.DeleteFunc(slices.Clone(changes), func(change *record.AccessChange) bool {
+		return change.Site == site || change.SeenSequence >= stored.GetCreationSequence()
 	})
 	return inheritRevocations(stored, parent, unseen, isDirectory)
 }
 
-// inheritRevocations never grants a right. The result is created itself if that loses none.
+// findUnrestrictedDescriptor returns the descriptor that metadata had before inheritRevocations, and the changes which that has made.
+// Once anything else has changed the descriptor, it returns the present one.
+func findUnrestrictedDescriptor(metadata *record.Metadata) (descriptor []byte, restrictions accessChanges) {
+	changes := metadata.GetAccessChanges()
+	if len(changes) == 0 {
+		return metadata.GetSecurityDescriptor(), nil
+	}
+	latest := changes[len(changes)-1]
+	descriptor = latest.UnrestrictedDescriptor
+	if len(descriptor) == 0 || latest.Stamp != metadata.SecurityStamp || latest.DescriptorHash != hashDescriptors(descriptor, metadata.SecurityDescriptor) {
+		return metadata.SecurityDescriptor, nil
+	}
+	return descriptor, accessChanges{{Rights: listRightsChanges(descriptor, metadata.SecurityDescriptor)}}
+}
+
+// inheritRevocations never grants a right that the file did not have at first. The result is created itself if that stays as it is.
 func inheritRevocations(created, parent *record.Metadata, unseen accessChanges, isDirectory bool) *record.Metadata {
-	if len(unseen) == 0 {
+	unrestricted, restrictions := findUnrestrictedDescriptor(created)
+	if len(unseen) == 0 || len(restrictions) == 0 && !slices.ContainsFunc(unseen, isRevocation) {
 		return created
 	}
-	own, parentDescriptor := parseDescriptor(created.GetSecurityDescriptor()), parseDescriptor(parent.SecurityDescriptor)
+	own, parentDescriptor := parseDescriptor(unrestricted), parseDescriptor(parent.SecurityDescriptor)
 	if own == nil || parentDescriptor == nil || own.Control&security.ControlDACLProtected != 0 {
 		return created
 	}
@@ -60,22 +77,39 @@ func inheritRevocations(created, parent *record.Metadata, unseen accessChanges, 
 		inherited = &security.Descriptor{Owner: own.Owner, DACL: &security.ACL{}}
 	}
 	// The entries of every other trustee stay, also those that the creator has added.
-	lostMasks := unseen.sumRights().lostByTrustee
+	lostMasks := slices.Concat(restrictions, unseen).sumRights().lostByTrustee
 	for _, entry := range listEntries(own.DACL) {
 		if keptMask := entry.Mask &^ lostMasks[hashTrustee(entry.SID)]; !isDenial(entry) && keptMask != 0 {
 			inherited.DACL.Entries = append(inherited.DACL.Entries, withMask(entry, keptMask))
 		}
 	}
 	restricted := CopyMetadata(created)
-	restricted.SecurityDescriptor = RestrictPresent(created.SecurityDescriptor, inherited.Encode(), true)
+	restricted.SecurityDescriptor = RestrictPresent(unrestricted, inherited.Encode(), true)
 	if haveSameDescriptor(restricted, created) {
 		return created
 	}
 	latest := unseen[len(unseen)-1]
 	restricted = Derive(restricted, created, latest.GetStamp())
 	change := restricted.AccessChanges[len(restricted.AccessChanges)-1]
+	change.UnrestrictedDescriptor, change.DescriptorHash = unrestricted, hashDescriptors(unrestricted, restricted.SecurityDescriptor)
 	if change.User = latest.GetUser(); isDirectory { // What its site has created in it lacks the revocation too.
 		change.Site, change.SeenSequence = latest.GetSite(), unseen[0].GetSeenSequence()
 	}
 	return restricted
+}
+
+// FindInheritedAccess returns the access rights of the directory with id. One without a descriptor has those that it inherits, with the
+// changes of the nearest ancestor that has one. getDirectory may return nil.
+func FindInheritedAccess(id uint64, getDirectory func(id uint64) *record.Directory) *record.Metadata {
+	directory := getDirectory(id)
+	if len(directory.GetMetadata().GetSecurityDescriptor()) > 0 || directory.GetParentId() == 0 {
+		return directory.GetMetadata()
+	}
+	parent := FindInheritedAccess(directory.ParentId, getDirectory)
+	if len(parent.GetAccessChanges()) == 0 {
+		return nil
+	}
+	inherited := CopyMetadata(parent)
+	inherited.SecurityDescriptor, _ = InheritDescriptor(parent.SecurityDescriptor, nil, true) // After an error, no file can be created in it.
+	return inherited
 }

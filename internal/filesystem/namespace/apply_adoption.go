@@ -33,7 +33,7 @@ func (a applier) linkAdoption(adoption *record.Entry, hasRecord bool) {
 			a.reviveDirectory(key.DirectoryID)
 			entry := replaceVersion(adoption, version, a.sequence)
 			a.PutEntry(key, entry)
-			if id := version.Metadata.GetRestoredDocumentId(); id != 0 && a.GetFormatVersion() >= FormatVersion5 {
+			for _, id := range version.Metadata.GetRestoredDocumentIds() { // They are absent below format version 5.
 				a.SetLineageMember(id, key, true)
 			}
 			if hasRecord || version != original {

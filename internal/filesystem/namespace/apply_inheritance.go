@@ -21,11 +21,11 @@ func (a applier) restrictNewFile(key Key, version, old *record.Version, metadata
 		return metadata
 	}
 	// The file has inherited where it was created. A temporary directory may never be stored.
-	parent := a.GetDirectory(ListNames(key, version.PreviousNames)[0].DirectoryID)
-	if parent == nil {
-		parent = a.GetDirectory(key.DirectoryID)
+	parentID := ListNames(key, version.PreviousNames)[0].DirectoryID
+	if a.GetDirectory(parentID) == nil {
+		parentID = key.DirectoryID
 	}
-	return merge.InheritUnseenRevocations(metadata, parent.GetMetadata(), version.Metadata.Inheritance, version.Site, false)
+	return merge.InheritUnseenRevocations(metadata, merge.FindInheritedAccess(parentID, a.GetDirectory), version.Metadata.Inheritance, version.Site, false)
 }
 
 // findCreationSequence returns Metadata.creation_sequence for version at key after old.
@@ -41,6 +41,9 @@ func (a applier) findCreationSequence(key Key, version, old *record.Version) uin
 			return stored.CreationSequence
 		}
 	}
+	if version.ConflictOf != "" { // Whoever has not received the original cannot restrict its lineage.
+		return getStoredMetadata(a, NewKey(key.DirectoryID, version.ConflictOf)).GetCreationSequence()
+	}
 	return 0
 }
 
@@ -50,34 +53,34 @@ func (a applier) restrictNewDirectory(operation *record.DirectoryOperation) *rec
 	if inheritance == nil || a.GetFormatVersion() < FormatVersion5 {
 		return operation.Metadata
 	}
-	metadata := merge.CopyForIndex(merge.InheritUnseenRevocations(operation.Metadata, a.GetDirectory(operation.ParentId).GetMetadata(), inheritance, a.site, true))
+	metadata := merge.CopyForIndex(merge.InheritUnseenRevocations(operation.Metadata, merge.FindInheritedAccess(operation.ParentId, a.GetDirectory), inheritance, a.site, true))
 	metadata.CreationSequence = a.sequence
 	return metadata
 }
 
-// restrictUnseenChildren gives the revocations that directory has gained since it had previous to the files and directories
+// restrictUnseenChildren gives the changes that directory has gained since it had previous to the files and directories
 // beneath it that their authors had not received.
 func (a applier) restrictUnseenChildren(directory *record.Directory, previous *record.Metadata) {
-	revocations := merge.ListAddedRevocations(previous, directory.Metadata)
-	if len(revocations) == 0 || a.GetFormatVersion() < FormatVersion5 {
+	changes := merge.ListAddedChanges(previous, directory.Metadata)
+	if len(changes) == 0 || a.GetFormatVersion() < FormatVersion5 {
 		return
 	}
 	seenSequence := a.sequence
-	for _, revocation := range revocations {
-		seenSequence = min(seenSequence, revocation.SeenSequence)
+	for _, change := range changes {
+		seenSequence = min(seenSequence, change.SeenSequence)
 	}
 	for _, key := range a.ListChildren(directory.Id, seenSequence) {
 		if id := a.GetSubdirectoryID(key); id != 0 {
 			child := CopyDirectory(a.GetDirectory(id))
 			stored := child.Metadata
-			if restricted := merge.InheritLateRevocations(stored, directory.Metadata, revocations, child.Site, true); restricted != stored {
+			if restricted := merge.InheritLateChanges(stored, directory.Metadata, changes, child.Site, true); restricted != stored {
 				child.Metadata = merge.CopyForIndex(restricted)
 				a.PutDirectory(child)
 				a.restrictUnseenChildren(child, stored)
 			}
 		} else if entry := a.GetEntry(key); IsLive(entry.GetVersion()) {
 			stored := entry.Version.Metadata
-			if restricted := merge.InheritLateRevocations(stored, directory.Metadata, revocations, entry.Version.Site, false); restricted != stored {
+			if restricted := merge.InheritLateChanges(stored, directory.Metadata, changes, entry.Version.Site, false); restricted != stored {
 				a.PutEntry(key, replaceVersion(entry, WithMetadata(entry.Version, merge.CopyForIndex(restricted)), entry.Sequence))
 			}
 		}

@@ -76,7 +76,7 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 		result.Metadata = restrictConflictCopy(state, key, version, result.Metadata)
 	}
 	// The deleted file that a restore replaces may have got a revocation since.
-	if replaced := getStoredMetadata(state, key); replaced.GetFileId() != 0 && version.Metadata.GetRestoredDocumentId() == merge.GetDocumentID(replaced) && state.GetFormatVersion() >= FormatVersion5 {
+	if replaced := getStoredMetadata(state, key); slices.Contains(version.Metadata.GetRestoredDocumentIds(), merge.GetDocumentID(replaced)) && state.GetFormatVersion() >= FormatVersion5 {
 		result.Metadata = getLineageRule(state).Apply(result.Metadata, replaced)
 	}
 	// A save in place has just been merged with the member that it continues.

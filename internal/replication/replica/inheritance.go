@@ -12,9 +12,12 @@ func (v *View) DescribeInheritance(directoryID uint64, metadata *record.Metadata
 	if len(metadata.SecurityDescriptor) == 0 || v.FormatVersion() < namespace.FormatVersion5 {
 		return nil
 	}
-	directory, _ := v.replica.getDirectory(directoryID) // After an error, every revocation counts as unseen.
+	parent := merge.FindInheritedAccess(directoryID, func(id uint64) *record.Directory {
+		directory, _ := v.replica.getDirectory(id) // After an error, every revocation counts as unseen.
+		return directory
+	})
 	return &record.Inheritance{
-		SeenRevocationIds:     merge.ListForeignRevocationIDs(directory.GetMetadata(), v.replica.config.Site),
+		SeenRevocationIds:     merge.ListForeignRevocationIDs(parent, v.replica.config.Site),
 		ReplacedSecurityStamp: replaced.GetMetadata().GetSecurityStamp(),
 	}
 }

@@ -23,6 +23,7 @@ func encodeInheritableDescriptor(users ...string) []byte {
 }
 
 // One site builds a tree. Another, which has received a prefix of that, revokes on its top directory at any later position.
+// With an odd seed, it undoes that at the end.
 func TestRevocationReachesExactlyTheUnseenCreations(t *testing.T) {
 	const topID, creationCount = 100, 12
 	for seed := range uint64(100) {
@@ -58,6 +59,15 @@ func TestRevocationReachesExactlyTheUnseenCreations(t *testing.T) {
 				batches = append(batches, newBatch(uint64(2+len(batches)), revocation))
 				batches[len(batches)-1].Submissions[0].Site = "london"
 			}
+		}
+		if seed%2 == 1 {
+			granted := merge.Derive(opened, revoked, 2000)
+			granted.AccessChanges[1].Site, granted.AccessChanges[1].SeenSequence = "london", uint64(1+seenCount)
+			batches = append(batches, newBatch(uint64(2+len(batches)), wrapOperation(&record.DirectoryOperation{
+				Kind: record.DirectoryOperation_KIND_SET_METADATA, DirectoryId: topID, Metadata: granted,
+			})))
+			batches[len(batches)-1].Submissions[0].Site = "london"
+			clear(isRestricted)
 		}
 		for len(batches) > 0 {
 			count := 1 + random.IntN(len(batches))

@@ -272,10 +272,10 @@ type Metadata struct {
 	// From format version 5: the feed sequence at which a file or directory with an inheritance was first stored. Set by the
 	// apply function.
 	CreationSequence uint64 `protobuf:"varint,152,opt,name=creation_sequence,json=creationSequence,proto3" json:"creation_sequence,omitempty"`
-	// From format version 5, in a file that a restore or a recovery has created: the document ID of its content.
-	RestoredDocumentId uint64 `protobuf:"fixed64,153,opt,name=restored_document_id,json=restoredDocumentId,proto3" json:"restored_document_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From format version 5, in a file that a restore, a recovery or an import has created: the documents that its content has belonged to, latest last.
+	RestoredDocumentIds []uint64 `protobuf:"fixed64,153,rep,packed,name=restored_document_ids,json=restoredDocumentIds,proto3" json:"restored_document_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -441,11 +441,11 @@ func (x *Metadata) GetCreationSequence() uint64 {
 	return 0
 }
 
-func (x *Metadata) GetRestoredDocumentId() uint64 {
+func (x *Metadata) GetRestoredDocumentIds() []uint64 {
 	if x != nil {
-		return x.RestoredDocumentId
+		return x.RestoredDocumentIds
 	}
-	return 0
+	return nil
 }
 
 // Inheritance says which access rights a gateway showed when a client created a file or directory.
@@ -526,6 +526,9 @@ type AccessChange struct {
 	// From format version 5: the site whose client made the change, and its user.
 	Site string `protobuf:"bytes,150,opt,name=site,proto3" json:"site,omitempty"`
 	User string `protobuf:"bytes,151,opt,name=user,proto3" json:"user,omitempty"`
+	// From format version 5, in a change that the apply function has made for racing changes of the directory: the descriptor
+	// before the first of those. descriptor_hash covers it in place of the old descriptor.
+	UnrestrictedDescriptor []byte `protobuf:"bytes,152,opt,name=unrestricted_descriptor,json=unrestrictedDescriptor,proto3" json:"unrestricted_descriptor,omitempty"`
 	// In some changes of a long list: one for each inheritable grant of the new DACL. They outlast the changes that a list drops.
 	GainStamps    []*GainStamp `protobuf:"bytes,160,rep,name=gain_stamps,json=gainStamps,proto3" json:"gain_stamps,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -630,6 +633,13 @@ func (x *AccessChange) GetUser() string {
 		return x.User
 	}
 	return ""
+}
+
+func (x *AccessChange) GetUnrestrictedDescriptor() []byte {
+	if x != nil {
+		return x.UnrestrictedDescriptor
+	}
+	return nil
 }
 
 func (x *AccessChange) GetGainStamps() []*GainStamp {
@@ -1837,7 +1847,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x19\n" +
 	"\bwrite_id\x182 \x01(\x06R\awriteId\x12\x12\n" +
-	"\x04data\x18` \x01(\fR\x04data\"\xf4\x06\n" +
+	"\x04data\x18` \x01(\fR\x04data\"\xf6\x06\n" +
 	"\bMetadata\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x06R\x06fileId\x12\x1e\n" +
 	"\n" +
@@ -1864,11 +1874,11 @@ const file_entry_proto_rawDesc = "" +
 	"\x12winner_document_id\x18^ \x01(\x06R\x10winnerDocumentId\x12\x1b\n" +
 	"\tbranch_id\x18_ \x01(\x06R\bbranchId\x12=\n" +
 	"\vinheritance\x18\x97\x01 \x01(\v2\x1a.sitefs.record.InheritanceR\vinheritance\x12,\n" +
-	"\x11creation_sequence\x18\x98\x01 \x01(\x04R\x10creationSequence\x121\n" +
-	"\x14restored_document_id\x18\x99\x01 \x01(\x06R\x12restoredDocumentIdJ\x04\b4\x105J\x06\b\x96\x01\x10\x97\x01\"u\n" +
+	"\x11creation_sequence\x18\x98\x01 \x01(\x04R\x10creationSequence\x123\n" +
+	"\x15restored_document_ids\x18\x99\x01 \x03(\x06R\x13restoredDocumentIdsJ\x04\b4\x105J\x06\b\x96\x01\x10\x97\x01\"u\n" +
 	"\vInheritance\x12.\n" +
 	"\x13seen_revocation_ids\x18\x01 \x03(\x06R\x11seenRevocationIds\x126\n" +
-	"\x17replaced_security_stamp\x18\x02 \x01(\x03R\x15replacedSecurityStamp\"\x9a\x03\n" +
+	"\x17replaced_security_stamp\x18\x02 \x01(\x03R\x15replacedSecurityStamp\"\xd4\x03\n" +
 	"\fAccessChange\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12'\n" +
 	"\x0fdescriptor_hash\x18\x02 \x01(\aR\x0edescriptorHash\x12#\n" +
@@ -1880,7 +1890,8 @@ const file_entry_proto_rawDesc = "" +
 	"\rseen_sequence\x18Z \x01(\x04R\fseenSequence\x12.\n" +
 	"\x13separate_branch_ids\x18[ \x03(\x06R\x11separateBranchIds\x12\x13\n" +
 	"\x04site\x18\x96\x01 \x01(\tR\x04site\x12\x13\n" +
-	"\x04user\x18\x97\x01 \x01(\tR\x04user\x12:\n" +
+	"\x04user\x18\x97\x01 \x01(\tR\x04user\x128\n" +
+	"\x17unrestricted_descriptor\x18\x98\x01 \x01(\fR\x16unrestrictedDescriptor\x12:\n" +
 	"\vgain_stamps\x18\xa0\x01 \x03(\v2\x18.sitefs.record.GainStampR\n" +
 	"gainStamps\"@\n" +
 	"\tGainStamp\x12\x1d\n" +

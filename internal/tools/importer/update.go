@@ -130,11 +130,11 @@ func (u objectUpdate) succeedHead(ctx context.Context, head *record.Version) (_ 
 		modified := version.Metadata.WriteTime
 		version.Name, version.ConflictOf, version.Metadata = head.Name, head.ConflictOf, merge.CopyMetadata(head.Metadata)
 		version.Metadata.WriteTime, version.Metadata.ChangeTime = modified, modified
-		if len(head.Metadata.GetSecurityDescriptor()) == 0 && u.directoryID == u.parentID && u.index.FormatVersion() >= namespace.FormatVersion5 {
-			version.ReplacedDescriptor = u.version.Metadata.SecurityDescriptor
+		if len(head.Metadata.GetSecurityDescriptor()) == 0 && u.index.FormatVersion() >= namespace.FormatVersion5 {
+			version.ReplacedDescriptor, err = u.computeInheritedDescriptor(u.directoryID, false)
 		}
 	}
-	return version, nil
+	return version, err
 }
 
 // storeConflictCopy stores the head of entry under the first conflict name that is free or holds it.

@@ -18,7 +18,8 @@ import (
 type shareOptions map[string]string
 
 // accessOptionNames are the options that make Samba admit a user to less than the files' permissions do.
-var accessOptionNames = []string{"valid users", "invalid users", "read list", "write list", "hosts allow", "hosts deny", "force user", "force group", "guest only"}
+var accessOptionNames = []string{"valid users", "invalid users", "read list", "write list", "hosts allow", "hosts deny", "force user", "force group", "guest only",
+	"preexec close", "root preexec close"}
 
 // listSambaConfigPaths returns the configuration file of each running smbd. An empty path stands for the default one.
 func listSambaConfigPaths() []string {
@@ -82,6 +83,12 @@ func (o shareOptions) listAccessLimits() (settings []string) {
 	for _, name := range accessOptionNames {
 		if o[name] != "" && o[name] != "No" {
 			settings = append(settings, name+" = "+o[name])
+		}
+	}
+	// With these, Samba shows an ACL that admits everyone, and enforces the file's mode.
+	for _, setting := range [][2]string{{"nt acl support", "No"}, {"acl_xattr:default acl style", "everyone"}} {
+		if strings.EqualFold(o[setting[0]], setting[1]) {
+			settings = append(settings, setting[0]+" = "+setting[1])
 		}
 	}
 	for _, name := range []string{"include", "config file"} {

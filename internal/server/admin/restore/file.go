@@ -15,6 +15,7 @@ import (
 
 	"sitefs/internal/filesystem/history"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/security"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/server/admin/api"
@@ -90,6 +91,16 @@ func (j *Job) tryRestoreFile(ctx context.Context, t task, collectionSequence uin
 	descriptor, revoked, err := j.History.CompareFileAccess(child.Files[0].DirectoryId, cmp.Or(current, getDeleted(child.Files[0].Version)), descriptor)
 	if err != nil {
 		return item, err
+	}
+	if j.Request.User != "" { // The present ACL may be that user's.
+		_, excluded, err := j.History.CompareFileAccess(found.DirectoryID, target, descriptor)
+		if err != nil {
+			return item, err
+		}
+		revoked = append(revoked, slices.DeleteFunc(excluded, func(trustee security.SID) bool { return slices.Contains(revoked, trustee) })...)
+		if !namespace.IsLive(current) && j.hasAccessChangeOfUser(target.Metadata) { // runTask reports that of a live file.
+			j.recordItem(j.describeAccessChange(item.Path))
+		}
 	}
 	if draft.Metadata.SecurityDescriptor = descriptor; len(revoked) > 0 {
 		item.Detail = strings.TrimPrefix(item.Detail+"; "+j.DescribeRevocation(revoked), "; ")

@@ -193,7 +193,7 @@ func (j *Job) walkDirectory(ctx context.Context, current *directory, root *histo
 	if current.past != nil {
 		j.destinations.Store(current.past.Id, current)
 	}
-	if live := current.lineage.GetLive(); live != nil && j.hasAccessChangeOfUser(live.Metadata) {
+	if live := current.lineage.GetLive(); live != nil && j.hasAccessChangeOfUser(live.Metadata) || j.isMissing(current) && j.hasAccessChangeOfUser(current.past.Metadata) {
 		visit(task{item: j.describeAccessChange(cmp.Or(current.path, "/"))})
 	}
 	if j.isMissing(current) {
