@@ -6,3 +6,9 @@
 - **Cause:** Not traced. The suspect is a load record that reaches the next office late while many users are active.
 - **Fix:** None tried.
 - **Test:** Only the full matrix shows it, and not in every run.
+
+## In the sample that CI runs
+
+- **Showed as:** at a load average over 100, 5 of 9 cells of `turns-while-traveling` had one notice too many in one run. Another run under that load passed.
+- **Cause:** by reading, the first office's load record reaches the third before the save only if the cell is slow. The device has then loaded two versions, which is a fourth ambiguous save where the test allows three. For text, the third office lacks the older content to compare.
+- **What remains:** no fix was tried, and the test is unchanged.
