@@ -262,6 +262,7 @@ func TestLargeSaveIsReplicatedWhileItIsWritten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b := newTestPair(t)
 		a.start(t)
+		a.waitUntilServing(t) // A primary that is still reading its index would hand over.
 		b.start(t)
 		a.waitUntilProtected(t)
 		usedBytes, data := b.disk.UsedBytes(), bytes.Repeat([]byte{1}, 3<<20)
@@ -299,6 +300,7 @@ func TestStoppingStandbyDelaysNoSave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b := newTestPair(t)
 		a.start(t)
+		a.waitUntilServing(t) // A primary that is still reading its index would hand over.
 		b.start(t)
 		b.waitUntilProtected(t)
 		primary, start := a.waitUntilServing(t), time.Now()
