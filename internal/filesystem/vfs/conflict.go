@@ -17,6 +17,9 @@ import (
 func (t *transaction) overwrite(save overwrite, write func() (*record.Version, error)) (*snapshot, error) {
 	v := t.volume
 	check, err := t.checkSave(save)
+	if err == nil {
+		t.deferUnprovenReport(&check)
+	}
 	if check.owesNotice = check.leavesNoticeToReview(); err == nil && !check.owesNotice {
 		err = t.applyCheck(&check)
 	}

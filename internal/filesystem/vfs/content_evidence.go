@@ -87,11 +87,12 @@ func (t *transaction) compareSave(check *saveCheck, kind conflict.Comparison) (c
 // comparePredecessor compares nothing while the file has the notice that the comparison could spare.
 func (t *transaction) comparePredecessor(check *saveCheck, request *comparison) (conflict.Origin, error) {
 	request.older, request.isQuickUnpack = getLoadedData(check.found.Record.GetPredecessor()), true
-	if !request.older.isKnown() || max(request.saved.size, request.older.size, request.newer.size) > maxPredecessorBytes || check.isProvisional {
+	size := max(request.saved.size, request.older.size, request.newer.size)
+	if !request.older.isKnown() || size > maxReviewedPredecessorBytes || check.isProvisional {
 		return conflict.OriginUnknown, nil
 	}
 	isNeeded, err := t.NeedsUnprovenSaveReport(t.NewAuthor(check.client.User, check.client.GUID), t.ResolveDirectoryID(check.key.DirectoryID), check.key.Name)
-	if err != nil || !isNeeded {
+	if check.defersPredecessor = isNeeded && size > maxPredecessorBytes; err != nil || !isNeeded || check.defersPredecessor {
 		return conflict.OriginUnknown, err
 	}
 	return t.getOrigin(request)

@@ -53,6 +53,8 @@ type saveCheck struct {
 	isComparisonDeferred bool
 	// isReviewLocal is set if that comparison needs nothing from the store, and owesNotice if the notice then waits for it.
 	isReviewLocal, owesNotice bool
+	// defersPredecessor is set if conflict.ComparePredecessor was too slow for the save, but suits a review.
+	defersPredecessor bool
 	// rebased, if not nil, is the content to save in place of that of incoming.
 	rebased *record.Content
 }

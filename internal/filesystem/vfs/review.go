@@ -141,6 +141,9 @@ func (v *Volume) runReview(ctx context.Context, saveID uint64) (isDone bool) {
 }
 
 func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) error {
+	if review.IsUnproven {
+		return v.reviewUnprovenSave(ctx, review)
+	}
 	if review.CopiesStoredVersion {
 		return v.copyStoredVersion(ctx, review)
 	}
