@@ -18,6 +18,8 @@ A model's review found that each exemption which spared a needless copy also fit
 | Notices in cells without a collision | 264 | 266 |
 | Stale deletes with a notice, of 27 | 0 | 27 |
 
+The later fixes for half reads, expired and late records and `.lck` files changed none of these counts in 1,658 cells: no needless copy, and 266 notices.
+
 The matrix does not count auxiliary notices, has no real archives, and none of its users views two versions between saves. Those are where notices rise most.
 
 ## Attempts that failed
@@ -32,6 +34,6 @@ The matrix does not count auxiliary notices, has no real archives, and none of i
 - A device that has read the current version, and whose content shows nothing, gets a listed notice ([K16](bugs/K16.md)). A partial save of bytes that its handle has read gets an auxiliary one.
 - So does a whole save that locks and reads everything, over a change that a colleague in its office made while it was open; and one in halves, all read, whose last a colleague's handle merges.
 - A partial save is compared with the last two versions that its device has loaded, and a merged one with the last. With more, it gets at least an auxiliary notice.
-- A handle that locks and reads gets a listed notice for a change from its own office. It also does if another office's change lies beneath a colleague's later partial save.
-- A record that has expired gives a listed notice ([journal-2](bugs/journal-2.md)).
+- A handle that locks and reads gets a listed notice for a change from its own office.
+- A save with no record, not even an expired one, gets a listed notice ([journal-2](bugs/journal-2.md)).
 - Databases get a listed notice in three more cases: [saves9-1](bugs/saves9-1.md) and [saves9-2](bugs/saves9-2.md).

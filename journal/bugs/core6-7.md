@@ -7,3 +7,4 @@
 - **Test:** `holders.txt`, `renames/racing_archive_renames_lose_edit.py`.
 - **Cost:** If both sites use such a name for the first time, with different contents, a true backup gets a copy.
 - **Closed by [one verdict](../one-verdict.md):** The earlier data must have been renamed from the same file at the same site. An archive that is reused in that way still gets no copy, but a notice.
+- **Tried:** A copy for every unlisted backup name keeps both edits, but fails three scenarios in `verdicts.txt` and `holders.txt` that forbid copies of true backups. Those send the same requests. Expected failure: `reused_archive_name_gets_no_copy.py`.

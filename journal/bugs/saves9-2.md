@@ -7,3 +7,4 @@
 - **Cost:** A stale editor of that office which sends those requests gets a listed notice and no copy.
 - **Test:** `test/regression/run.py saves9-2` and `stale_patches.txt`.
 - **The price of this fix is open:** a stale editor in the same office that sends those requests gets only a listed notice. `stale_saves/local_stale_patch_with_header_gets_no_copy.py` demands its copy.
+- **Tried:** Without the rule for an updated header, the scenario of a database in `stale_patches.txt` fails. It has the same requests as the expected failure, so no rule can meet both. `stale_save_like_transaction_gets_no_copy.py` keeps the three demands that the table of decisions has given up.

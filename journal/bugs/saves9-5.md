@@ -7,3 +7,4 @@
 - **Cost:** A database transaction that changes over half of its file and reuses a colleague's page unread gets that notice.
 - **Remains:** A partial save of such bytes, or a whole one whose parts are published before they reach half, gets no listed notice.
 - **Test:** `test/regression/run.py saves9-5` and `TestRules`.
+- **Tried:** Keeping the version that a locked partial update overwrites without any read passes `locked_patch_of_unflushed_edit_gets_no_copy.py`, the expected failure. It fails two cases of `TestRules`, which demand a file server's result between devices that lock. That save has no notice of any kind.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/textproto"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,6 +17,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/server/admin/api"
 	"sitefs/internal/server/portal/notify"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/testbed/cluster"
@@ -29,6 +32,8 @@ type mailbox struct {
 	hasRefusedMail, hasRefusedPost bool
 	// listsNotices selects the messages about reports instead of those about conflicts.
 	listsNotices bool
+	// otherMails and otherNotices are the messages that it does not select, with the user and the file name of each notice.
+	otherMails, otherNotices []string
 }
 
 func (m *mailbox) serveSMTP(connection *textproto.Conn) {
@@ -46,6 +51,7 @@ func (m *mailbox) serveSMTP(connection *textproto.Conn) {
 			m.mu.Lock()
 			switch {
 			case strings.HasPrefix(lines[2], "Subject: Check your edits") != m.listsNotices:
+				m.otherMails = append(m.otherMails, recipient+" "+lines[2])
 			case m.hasRefusedMail:
 				m.mails = append(m.mails, recipient+" "+lines[2])
 			default:
@@ -62,6 +68,9 @@ func (m *mailbox) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	var message notify.Message
 	err := json.NewDecoder(request.Body).Decode(&message)
 	if err == nil && (len(message.Notices) > 0) != m.listsNotices {
+		for _, notice := range message.Notices {
+			m.otherNotices = append(m.otherNotices, message.User+" "+notice.Name)
+		}
 		return
 	}
 	if err != nil || !m.hasRefusedPost {
@@ -138,6 +147,21 @@ func TestBothAuthorsAreToldOnce(t *testing.T) {
 	}
 	require.Equal(t, expectedPosts, posts)
 	require.Equal(t, expectedMails, mails)
+
+	// Any further message is about a listed notice, and is the only one to that author about that file.
+	var allowedNotices, allowedMails []string
+	for _, item := range query[[]api.Conflict](f.fixture, 0, "conflicts") {
+		if author := replica.ParseReplacedSave(item.Detail).User; item.IsNotice {
+			allowedNotices = append(allowedNotices, author+" "+path.Base(item.Path))
+			allowedMails = append(allowedMails, fmt.Sprintf("<%s@example.test> Subject: Check your edits in %s", strings.Replace(author, "mallory", "m", 1), path.Base(item.Path)))
+		}
+	}
+	received.mu.Lock()
+	defer received.mu.Unlock()
+	for _, lists := range [][2][]string{{allowedNotices, received.otherNotices}, {allowedMails, received.otherMails}} {
+		require.Subset(t, lists[0], lists[1])
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(lists[1]))), len(lists[1]))
+	}
 }
 
 // countSentAuthorClaims counts those for conflict copies, whose IDs end with the index of an author.
