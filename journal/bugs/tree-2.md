@@ -10,6 +10,6 @@
 ## Directories with ordinary names
 
 - **Fix:** If both sites create one file in a new directory, the device whose file lost the name cannot move the other's file or the directory elsewhere, for 5 minutes or until it reads that file (`vfs/merged_directory.go`).
-- **Cost:** That program's save fails, and its content is in the conflict copy.
+- **Cost:** That move fails. The program's own file is the conflict copy.
 - **Remains:** Files with different names share the directory, as for two users who mean to, and its rename takes both. A rename in place, and a race in a subdirectory, are not checked.
 - **Tests:** `temporary_names.txt`, which failed without the fix. `directories/rename_of_merged_directory_takes_other_files.py` is an expected failure.

@@ -612,7 +612,7 @@ func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime
 			entry, err := t.GetEntry(key)
 			isStored := !shown.IsPending || entry.GetVersion().GetSaveId() == shown.Version.SaveId // It is retired after its outcome.
 			wasSeen, wasNeverStored := isStored && entry.GetSequence() != 0 && entry.Sequence <= moverPosition, !isStored && !namespace.IsLive(entry.GetVersion())
-			if err != nil || wasSeen || wasNeverStored {
+			if err != nil || wasSeen || wasNeverStored || t.IsRemovedByMover(key.DirectoryID, directoryID, moverPosition) {
 				return err
 			}
 			restored := namespace.CopyVersion(shown.Version.Replaced)
@@ -630,7 +630,7 @@ func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime
 			change, err := getDirectoryChange(t.View, id)
 			live, lookupErr := t.GetDirectory(id)
 			isOwnRemoval := change.GetIsRemoved() && change.Time >= startTime && matchesClient(change.Client, client)
-			if err = errors.Join(err, lookupErr); err != nil || live != nil || !isOwnRemoval || t.WasRemovedAt(id, moverPosition) {
+			if err = errors.Join(err, lookupErr); err != nil || live != nil || !isOwnRemoval || t.WasRemovedAt(id, moverPosition) || t.IsRemovedByMover(id, directoryID, moverPosition) {
 				return err
 			}
 			if moverPosition != 0 && t.HasPendingRemoval(id) { // The feed before it may have the other site's removal too.

@@ -14,14 +14,19 @@ type recentSequences struct {
 	// seenBySaveID holds Version.seen_sequence, moveByOperationID the sequence of the first batch with each move, and
 	// removalByDirectoryID that of the last batch with this site's removal of each directory.
 	seenBySaveID, moveByOperationID, removalByDirectoryID kv.Cache[uint64, uint64]
-	// isRemovedElsewhere holds the IDs of the directories that another site has removed.
-	isRemovedElsewhere kv.Cache[uint64, bool]
+	// otherRemovals is removalByDirectoryID for each other site.
+	otherRemovals kv.Cache[siteRemoval, uint64]
+}
+
+type siteRemoval struct {
+	directoryID uint64
+	site        string
 }
 
 func newRecentSequences() *recentSequences {
 	s := &recentSequences{}
 	s.seenBySaveID.MaxBytes, s.moveByOperationID.MaxBytes, s.removalByDirectoryID.MaxBytes = 1<<20, 1<<20, 1<<20
-	s.isRemovedElsewhere.MaxBytes = 1 << 20
+	s.otherRemovals.MaxBytes = 1 << 20
 	return s
 }
 
@@ -33,7 +38,7 @@ func (s *recentSequences) addBatches(batches []*record.Batch, ownSite string) {
 					s.seenBySaveID.Set(version.SaveId, version.SeenSequence, sequenceSizeBytes)
 				}
 				if operation := item.GetDirectoryOperation(); operation.GetKind() == record.DirectoryOperation_KIND_REMOVE && submission.Site != ownSite {
-					s.isRemovedElsewhere.Set(operation.DirectoryId, true, sequenceSizeBytes)
+					s.otherRemovals.Set(siteRemoval{operation.DirectoryId, submission.Site}, batch.Sequence, sequenceSizeBytes)
 				} else if operation.GetKind() == record.DirectoryOperation_KIND_REMOVE {
 					s.removalByDirectoryID.Set(operation.DirectoryId, batch.Sequence, sequenceSizeBytes)
 				} else if operation.GetKind() == record.DirectoryOperation_KIND_MOVE {
@@ -70,11 +75,8 @@ func (v *View) IsSavedAfterMove(saveID uint64, directory *record.Directory) bool
 	return seenSequence != 0 && seenSequence >= moveSequence
 }
 
-// WasRemovedAt reports whether the feed is known to have had this site's removal of directoryID at position, or has another site's.
+// WasRemovedAt reports whether the feed is known to have had this site's removal of directoryID at position.
 func (v *View) WasRemovedAt(directoryID, position uint64) bool {
-	if isRemoved, _ := v.replica.sequences.isRemovedElsewhere.Get(directoryID); isRemoved {
-		return true
-	}
 	sequence, isKnown := v.replica.sequences.removalByDirectoryID.Get(directoryID)
 	if !isKnown {
 		sequence = v.replica.loadedPosition
@@ -85,4 +87,12 @@ func (v *View) WasRemovedAt(directoryID, position uint64) bool {
 // HasPendingRemoval reports whether the last pending operation on directoryID removes it.
 func (v *View) HasPendingRemoval(directoryID uint64) bool {
 	return v.replica.pending.getPendingRemoval(directoryID) != nil
+}
+
+// IsRemovedByMover reports whether the site that has moved the directory movedID at position, which is 0 if unknown, is known to have
+// removed directoryID since.
+func (v *View) IsRemovedByMover(directoryID, movedID, position uint64) bool {
+	moved, _ := v.replica.config.Index.GetDirectory(movedID) // After an error, the result is unknown.
+	sequence, _ := v.replica.sequences.otherRemovals.Get(siteRemoval{directoryID, moved.GetSite()})
+	return position != 0 && sequence > position
 }
