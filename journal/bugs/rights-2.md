@@ -10,3 +10,5 @@
 - **Second fix:** A create records the security stamp of the file that its client had deleted, so a revocation that arrives before the first flush counts as unseen. A new file with another, inherited DACL starts a branch of the
   document, as after a rename to a backup name, so a racing revocation reaches it before or after the application sets the old ACL again. Cost: a file that its user deletes and creates within 15 s gets racing revocations even if it is
   meant as another file. `access/slow_recreating_save_drops_revocation.py` failed without the fix.
+- **Undone:** The branch after a delete. A racing write to a named stream of the old file then went to the new one, instead of its conflict copy (`streams/racing_grant_drops_stream.py`), which is worse.
+  So a file with an ACL of its own that is set only afterwards still misses a racing revocation. That half of the script is now the expected failure `access/recreating_save_with_own_acl_drops_revocation.py`.

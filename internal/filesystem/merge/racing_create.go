@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"slices"
 
 	"sitefs/internal/filesystem/security"
@@ -85,6 +86,11 @@ func inheritRevocations(created, parent *record.Metadata, unseen accessChanges, 
 	}
 	restricted := CopyMetadata(created)
 	restricted.SecurityDescriptor = RestrictPresent(unrestricted, inherited.Encode(), true)
+	if isDirectory && bytes.Equal(restricted.SecurityDescriptor, unrestricted) { // RestrictPresent compares only the rights on the directory itself.
+		if strict := RestrictWithInheritance(unrestricted, inherited.Encode()); passesOnLess(strict, unrestricted) {
+			restricted.SecurityDescriptor = strict
+		}
+	}
 	if haveSameDescriptor(restricted, created) {
 		return created
 	}
@@ -96,6 +102,21 @@ func inheritRevocations(created, parent *record.Metadata, unseen accessChanges, 
 		change.Site, change.SeenSequence = latest.GetSite(), unseen[0].GetSeenSequence()
 	}
 	return restricted
+}
+
+// passesOnLess reports whether a child or grandchild inherits less from the directory descriptor restricted than from original.
+func passesOnLess(restricted, original []byte) bool {
+	for _, isDirectoryByDepth := range [][]bool{{false}, {true}, {true, false}, {true, true}} {
+		before, after := original, restricted
+		for _, isDirectory := range isDirectoryByDepth { // After an error, no such child can be created.
+			before, _ = InheritDescriptor(before, nil, isDirectory)
+			after, _ = InheritDescriptor(after, nil, isDirectory)
+		}
+		if len(ListRevokedTrustees(before, after)) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // FindInheritedAccess returns the access rights of the directory with id. One without a descriptor has those that it inherits, with the

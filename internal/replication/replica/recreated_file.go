@@ -38,8 +38,8 @@ func (t *Transaction) continueRecreatedFile(key namespace.Key, version *record.V
 		original.SecurityDescriptor = continued.SecurityDescriptor
 	}
 	if !merge.HaveSameEntries(continued, original) {
-		// An application can still give an inherited DACL the entries of the original. Otherwise the new file is another document.
-		if !isInherited {
+		// An application can still copy the DACL from its backup. Otherwise the new file is another document.
+		if !isInherited || tombstone.MovedTo == nil {
 			return nil, nil
 		}
 		continued.BranchId = continued.FileId
