@@ -101,7 +101,7 @@ type Member struct {
 	handoverRequestCount, forceRequestCount int
 	takeoverCount                           int64
 	termCount                               int
-	// damagedSaveIDs holds the saves for which this process has handed over.
+	// damagedSaveIDs holds the saves for which this process has planned a handover.
 	damagedSaveIDs map[uint64]bool
 	// hasCopyMarker is the last result of continuity.HasCopyMarker.
 	hasCopyMarker bool

@@ -3,6 +3,7 @@ package pair
 import (
 	"context"
 	"errors"
+	"math"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,9 @@ const (
 
 // inheritedChangesTimeout is how long a recovery waits for a primary that stores no change, although the store is reachable.
 const inheritedChangesTimeout = 30 * time.Second
+
+// intactSaveTimeout is how long a primary with a damaged save waits for a backlog that does not shrink.
+const intactSaveTimeout = time.Minute
 
 // activity is one run of the site on the member's copy: a term as primary, or a recovery.
 type activity struct {
@@ -53,6 +57,7 @@ type activity struct {
 	endEpoch                         func()
 	isAborted, isAbandoned, isClosed bool
 	hasDamagedSave                   bool
+	damageWait                       damageWait
 	sessionCount                     uint64
 	nextSessionTime                  time.Duration
 	sessionBackoff                   platform.Backoff
@@ -190,7 +195,9 @@ func (m *Member) startTerm(f facts) error {
 		return mayBeSuperseded(m.gatherFacts())
 	}
 	config.Membership.ReceiveState = func(ctx context.Context, merge site.MergeFunc) error { return m.receiveState(ctx, a, merge) }
-	config.Uploader.RequestIntactCopy = func(saveID uint64) bool { return m.requestIntactCopy(a, saveID) }
+	config.Uploader.RequestIntactCopy = func(saveID uint64, pendingNameCount int) bool {
+		return m.requestIntactCopy(a, saveID, pendingNameCount)
+	}
 	config.Uploader.GetInheritedChangeID = a.inheritedChangeID.Load
 	term := Term{ID: strconv.FormatUint(f.claimID, 16), Site: config, WaitUntilCurrent: func(ctx context.Context) error { return m.waitForLease(ctx, a) }}
 	hasPeerStopped := hasPeerStoppedServing(f)
@@ -221,17 +228,36 @@ func (m *Member) startTerm(f facts) error {
 	return nil
 }
 
-// requestIntactCopy starts a handover to a standby that has its own copy of the damaged save saveID, and reports whether the
-// term ends. A member does that once for each save, since both copies may be damaged.
-func (m *Member) requestIntactCopy(a *activity, saveID uint64) (isEnding bool) {
+// damageWait is a term's wait for its intact saves, whose copies at the standby nothing has checked.
+type damageWait struct {
+	saveIDs map[uint64]bool
+	// minPendingNameCount is the smallest backlog since the first damage, which was reached at progressTime.
+	minPendingNameCount int
+	progressTime        time.Duration
+}
+
+// requestIntactCopy reports whether a standby that has its own copy of the damaged save saveID will take over. It does once
+// the other saves are stored or make no progress. A member hands over once for each save, since both copies may be damaged.
+func (m *Member) requestIntactCopy(a *activity, saveID uint64, pendingNameCount int) (isDeferred bool) {
 	m.update(func() {
+		w, now := &a.damageWait, m.getTime()
 		hasStandby := m.activity == a && m.gatherFacts().canStandbyReplaceDisk()
-		if isEnding = hasStandby && (a.hasDamagedSave || !m.damagedSaveIDs[saveID]); isEnding {
+		if isDeferred = hasStandby && (w.saveIDs[saveID] || !m.damagedSaveIDs[saveID]); !isDeferred {
+			return
+		}
+		if w.saveIDs == nil {
+			w.saveIDs, w.minPendingNameCount = map[uint64]bool{}, math.MaxInt
+		}
+		w.saveIDs[saveID], m.damagedSaveIDs[saveID] = true, true
+		if pendingNameCount < w.minPendingNameCount {
+			w.minPendingNameCount, w.progressTime = pendingNameCount, now
+		}
+		if pendingNameCount <= len(w.saveIDs) || now-w.progressTime >= intactSaveTimeout {
 			m.logger.Error("a save is damaged on this disk, so the standby takes over with its copy", "save_id", saveID)
-			a.hasDamagedSave, m.damagedSaveIDs[saveID] = true, true
+			a.hasDamagedSave = true
 		}
 	})
-	return isEnding || a.ctx.Err() != nil
+	return isDeferred || a.ctx.Err() != nil
 }
 
 func (m *Member) enableSessions(a *activity, opened *site.Site) error {

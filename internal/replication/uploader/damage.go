@@ -66,7 +66,7 @@ func (u *upload) handleDamage(ctx context.Context, version *record.Version, caus
 		return nil
 	}
 	if errors.Is(cause, cache.ErrDamaged) && version.Content.LocalId != 0 {
-		if u.config.RequestIntactCopy != nil && u.config.RequestIntactCopy(version.SaveId) {
+		if u.config.RequestIntactCopy != nil && u.config.RequestIntactCopy(version.SaveId, len(u.config.Replica.ListPendingKeys())) {
 			return nil
 		}
 		return u.config.Replica.Reconcile(dropVersion)
