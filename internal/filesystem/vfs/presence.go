@@ -82,14 +82,18 @@ func (l *heldLocks) listKeys() map[*record.HeldLock]namespace.Key {
 }
 
 // findLockedName returns the folded name of the document of the lock file at key, or "". Office and InDesign shorten
-// that name, so it takes a search. Of several matches, it prefers one that the client has loaded.
+// that name, so it takes a search. Of several matches, it prefers one that the client has open for writing, and then one
+// that it has loaded.
 func (v *Volume) findLockedName(key namespace.Key, lock *record.HeldLock) (foldedName string) {
+	isDocument := func(name string) bool { return conflict.IsLockOf(key.Name, name) && !namespace.IsLockFile(name) }
+	if names := v.listWritableNames(key.DirectoryID, lock.Client, isDocument); len(names) > 0 && !slices.Contains(names, lock.Document) {
+		return names[0]
+	}
 	if lock.Document != "" {
 		return lock.Document
 	}
 	stem := strings.TrimSuffix(key.Name, path.Ext(key.Name))
 	wholeNames := []string{stem, stem + ".dwg", stem + ".accdb", strings.TrimSuffix(strings.TrimPrefix(key.Name, ".~lock."), "#")}
-	isDocument := func(name string) bool { return conflict.IsLockOf(key.Name, name) && !namespace.IsLockFile(name) }
 	if index := slices.IndexFunc(wholeNames, isDocument); index >= 0 {
 		return wholeNames[index]
 	}
@@ -116,6 +120,31 @@ func (v *Volume) findLockedName(key namespace.Key, lock *record.HeldLock) (folde
 		isDone = isDone || err != nil
 	}
 	return foldedName
+}
+
+// listWritableNames returns the folded names in a directory that isSelected accepts and client has open for writing.
+func (v *Volume) listWritableNames(directoryID uint64, client *record.ClientIdentity, isSelected func(string) bool) (names []string) {
+	namesByFile := map[*node]string{}
+	_ = v.readIn(directoryID, func(view *replica.View) error { // A damaged index is reported by other requests.
+		if err := view.LockDirectory(directoryID); err != nil {
+			return err
+		}
+		for _, file := range v.listOpenChildren(directoryID) {
+			if !file.isDetached && isSelected(file.key.Name) {
+				namesByFile[file] = file.key.Name
+			}
+		}
+		return nil
+	})
+	for file, name := range namesByFile {
+		file.mu.Lock()
+		if slices.ContainsFunc(file.handles, func(h *fileHandle) bool { return h.canWrite && matchesClient(client, h.client) }) {
+			names = append(names, name)
+		}
+		file.mu.Unlock()
+	}
+	slices.Sort(names)
+	return names
 }
 
 // getLockedPath returns the path of the file foldedName beside the lock file at key, or "" unless both exist.
