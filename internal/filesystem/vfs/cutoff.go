@@ -152,7 +152,7 @@ func (v *Volume) RecoverCutOffSave(ctx context.Context, id uint64) (path string,
 	}); err != nil {
 		return "", err
 	}
-	if err := v.checkRecoverable(ctx, saved.Version.Content); err != nil {
+	if err := v.CheckRecoverable(ctx, saved.Version.Content); err != nil {
 		return "", err
 	}
 	descriptor, err := v.config.History.RestrictFileAccess(ctx, saved.DirectoryId, saved.Version)
@@ -179,8 +179,8 @@ func (v *Volume) RecoverCutOffSave(ctx context.Context, id uint64) (path string,
 	return path, err
 }
 
-// checkRecoverable fails unless other sites could read a new file with content. It repairs stored packs from the cache.
-func (v *Volume) checkRecoverable(ctx context.Context, content *record.Content) error {
+// CheckRecoverable fails unless other sites could read a new file with content. It repairs stored packs from the cache.
+func (v *Volume) CheckRecoverable(ctx context.Context, content *record.Content) error {
 	if content.GetSize() == 0 || content.Location == nil {
 		return nil
 	}

@@ -299,12 +299,23 @@ func (s *Service) findRevivedPath(ctx context.Context, directoryID uint64, saved
 	return path
 }
 
-func (s *Service) recoverVersion(ctx context.Context, report *record.Report) (path string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+// checkReportedContent fails unless the content of version is stored and intact. storeTimeout does not bound the download
+// of its packs.
+func (s *Service) checkReportedContent(ctx context.Context, version *record.Version) error {
+	checkContext, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	if err := s.site.History.CheckStored(ctx, report.Version); err != nil {
+	if err := s.site.History.CheckStored(checkContext, version); err != nil {
+		return err
+	}
+	return s.site.Volume.CheckRecoverable(ctx, version.GetContent())
+}
+
+func (s *Service) recoverVersion(ctx context.Context, report *record.Report) (path string, err error) {
+	if err := s.checkReportedContent(ctx, report.Version); err != nil {
 		return "", err
 	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
 	descriptor, err := s.site.History.RestrictFileAccess(ctx, report.DirectoryId, report.Version)
 	if err != nil {
 		return "", err
