@@ -7,3 +7,4 @@
 - **Tests:** `TestHangingEntryReadsDoNotDelayOtherIntents`, `TestIntentWhoseReadTimedOutIsNotStarved`.
 - **Cost and limits:** Up to 128 requests in flight. Each 64 hanging intents still delay the others by 10 s once, until their first timeout, since a hanging read cannot be told sooner from a slow link.
   A lost put of a record over 1.8 MiB is repeated once the S3 client gives it up, with the limits of [K33](links2-3.md).
+- **Expected failure for what remains:** `feed/hanging_intent_reads_delay_other_changes.py`. Behind 400 hanging reads, another change took over 30 s of virtual time.

@@ -29,3 +29,4 @@ successful responses. A feed without a floor has none before its first append, s
 ## Two gateways with one site name
 
 Not changed. Both may hold acknowledged saves that only they can store, and neither can tell which one the clients should use, so stopping either trades a misconfiguration for an outage. They act as two sites, as the members of a split pair do, which the simulation checks. The health check names the problem.
+- **Expected failure for what remains:** `administration/two_gateways_serve_one_site.py`. Two gateways with one site name both accept saves. The frozen store clock has no test.

@@ -7,3 +7,4 @@
 - **Second fix:** Those reads missed a gap of 7 batches, and the append forked the feed. They now serve only readers. An append needs a lease from a listing.
 - **Tests:** `TestLongGapIsNotFilledWithoutListings`, `TestWithoutListingsANewGatewayReadsButDoesNotAppend`, `TestGatewayThatHasListedAppendsWithoutListings`; `failed_listings_stop_feed.py`, `long_gap_without_listings_forks_feed.py`.
 - **Cost:** A process that starts, or leaves an outage, while listings fail does not append until one succeeds. Saves wait in the journal unless a process that has kept its lease appends them.
+- **Expected failure for what remains:** `feed/start_without_listings_stores_nothing.py`. On the virtual clock, without a sequencer, the save had not arrived after 30 s.

@@ -13,3 +13,4 @@
 - **What remains:** A version that is still arriving after 17 s, or 6 s just after a start, is listed.
 - **Fourth fix:** A version that a listing or a query of attributes has described counts as served, so the previous one is no longer a fallback ([history5-6](history5-6.md)). A size and the next read now belong to one version, or the read fails.
   `outages/listed_size_cuts_old_version_in_outage.py` failed before. Not covered: the size in the answer to an open that may delete or set attributes.
+- **Expected failure for what remains:** `outages/attribute_writer_gets_size_of_arriving_version.py`. An open that may set attributes gave 2 MiB, and the next read the previous version of 3 MiB.

@@ -5,3 +5,4 @@
 - **Fix:** A pack is announced with the uncompressed size of the version's packs so far.
 - **Cost and limits:** A very compressible version is pushed less far. A gateway of df049876 still announces compressed sizes, and the saving office's own cache still takes every chunk.
 - **Tests:** `TestPackOffsetsCountUncompressedBytes` and `cache/pushed_sparse_file_empties_other_cache.py`.
+- **Expected failure for what remains:** `cache/saved_sparse_file_empties_own_cache.py`. 60 scattered blocks of 4 KiB evicted a 16 MiB cache of the saving office.

@@ -8,3 +8,4 @@
 - **Tests:** `wrong_clock_misleads_restore.py`, `corrected_clock_misleads_restore.py`.
 - **Cost and limits:** Those files need an earlier time or the dashboard. Each restore first reads 40 s of the feed, for at most 20 s. A past error still leaves no evidence if the site sent no status in those 40 s, if `gc` has trimmed them, or if every site had it, which looks like a wrong clock of the store.
 - **Second fix:** Those files are skipped in the last case too; see [provenance](../provenance.md). Tests: `only_clock_misleads_restore.py`, `TestClockErrorOfTheOnlySiteIsFound`.
+- **Expected failure for what remains:** `restore/later_clock_error_misleads_restore.py`. The gateway with the wrong clock starts 22 s after the time of the restore, and the file stayed encrypted.

@@ -7,3 +7,4 @@
 - **A first version** also merged a save into the current version, which is never listed, and so hid it. `TestRenamedFileKeepsItsHistoryWhenACopyTakesItsOldName` caught that.
 - **Limit:** A move to another directory is still listed again.
 - **Test:** `renames/rename_repeats_listed_version.py`.
+- **Expected failure for what remains:** `renames/move_repeats_listed_version.py`. After one move, the save is listed twice.

@@ -7,3 +7,4 @@
 - **Cost:** one read, and up to 0.35 s, after each outage.
 - **Test:** `administration/retired_site_stores_saves_as_outage_ends.py`, which failed before.
 - **What remains:** it serves its cache while it is cut off, as the brief demands of any gateway. A directory change of the first 10 s of the outage is already queued, and is still sent.
+- **Expected failure for what remains:** `administration/retired_site_sends_directory_change.py`. A directory that was made as the outage began reached another office after the retirement.

@@ -21,3 +21,4 @@
 - **Cost:** a difference from NTFS, in another user's creation time.
 - **Test:** `administration/keep_copy_replaces_file_created_at_once.py`, which failed before.
 - **What remains:** the same user's unrelated file within 15 s sends the requests of a save, and counts as one. The saves that are followed by a rename were not run again.
+- **Expected failure for what remains:** `administration/keep_copy_replaces_own_file_created_at_once.py`. Keep copy replaced the same user's unrelated file, after a delete and after a rename.

@@ -10,3 +10,4 @@
   The script took 37 s at df049876 (four runs), and 52 to 89 s (six runs) once a gateway also polled the firm's settings; that the polls are what closed the gaps is inferred, not shown. The first guess, the new trials of other relays, was wrong: the script has no relay.
   A reader now gives up after 20 s in which its fetch has received no byte and no other fetch has ended. The script then took 44 s in five runs of five. A plain timeout would have failed reads that advance on a slow link.
   While other fetches keep ending, one that hangs still holds its reader for 150 s. Test: `TestReadFailsInTimeIfOnlyItsRequestIsUnanswered`, which took 150 s of virtual time before.
+- **Expected failure for what remains:** `outages/unanswered_pack_read_fails_late.py`. The read failed after 44 s of virtual time, and the test expects 30 s. It met that in 1 of 12 runs, which was not traced, so it runs 8 times.

@@ -8,3 +8,4 @@
 - **Second fix:** Without an MD5, as with SSE-KMS, the rollback was still missed. Each backup now stores its listing of the plain keys with their `LastModified`, and the next one copies each key whose time differs from it and precedes that backup. Test: `kms_backup_skips_rolled_back_object.py`.
 - **Cost and limits:** Two more listings. Two versions with the same `LastModified`, size and metadata and no MD5 still cannot be told apart, nor can a rollback before the first stored listing.
 - **Third fix:** A backup without a stored listing copies every key, which covers that last case. Test: `upgrade/kms_backup_without_listing_skips_rollback.py`.
+- **Expected failure for what remains:** `object_store/kms_backup_skips_rollback_with_equal_time.py`. MinIO's replication header gives two versions times within one millisecond. The restored file had the rolled-back bytes.

@@ -6,3 +6,4 @@
 - **Fix:** The restore lists each such file as kept, with its former name.
 - **Test:** `restore_user_keeps_file_with_old_creation_time.py`.
 - **Cost and limits:** It does not delete them: the history cannot tell them from a user's file that was only renamed.
+- **Expected failure for what remains:** `restore/restore_user_keeps_output_with_old_creation_time.py`. It needs several files: the restore deleted the first one.

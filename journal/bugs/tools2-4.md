@@ -6,3 +6,4 @@
 - **Fix:** It runs the same checks before the claim.
 - **Test:** `failed_resolve_blocks_other_sites.py`.
 - **Cost and limits:** If the files change while the claim is being stored, the claim stays, and only its site can choose again.
+- **Expected failure for what remains:** `resolution/change_during_claim_blocks_other_sites.py`. A proxy holds the claim's put while the original becomes a directory.

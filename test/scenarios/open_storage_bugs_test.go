@@ -1,0 +1,143 @@
+package scenarios
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"sitefs/internal/platform"
+	"sitefs/internal/server/site"
+	"sitefs/internal/storage/objectstore"
+)
+
+// The tests in this file are expected failures about storage and replication, like those of open_bugs_test.go.
+
+func TestSaveOfAnOutageSurvivesALostDisk(t *testing.T) {
+	runOpenScript(t, nil, `repeat 1 share f v1; A $trigger; A write f v2; wait 60s; A lose-disk; A heal; sync
+		B read f => v2`, "partition", "heal")
+}
+
+func TestUnansweredPackReadFailsWithin30Seconds(t *testing.T) {
+	for range 8 { // The read fails in time in about one run of ten.
+		runOpenScript(t, nil, `repeat 1 share f v1*2000000; B $trigger; A write f v2*3000000; wait 31s
+		B read-fails f => true
+		elapsed-below 30s`, "delay-pack-reads 1h", "refuse-pack-reads")
+	}
+}
+
+func TestSavedSparseFileKeepsTheCache(t *testing.T) {
+	runOpenScript(t, nil, `repeat 1 A write f v1*2000000; sync; A write image x; A set-attributes image 512; A open h image write
+		repeat 60 A write-at h $trigger b$i*4096
+		repeat 1 A close h; sync; wait 60s; A partition; wait 10s
+		A read f => v1*2000000`, "$i00000000", "$i0000")
+}
+
+func TestFlushedOpenLogMakesFewVersions(t *testing.T) {
+	step := "A write-at h $i x; A flush h"
+	if selectOpenBugCase(t) {
+		step = "A write-at h $i x; A close h; A open h f.log write"
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		c.runScript("share f.log x; A open h f.log write")
+		c.runLine(scriptLine{"inline script", "repeat 600 " + step + "; wait 500ms"})
+		c.runScript("A close h; wait 15s; B size f.log => 601")
+		text, err := c.runCommand([]string{"versions", "f.log"})
+		c.requireNoError(err)
+		if versionCount := c.parseNumber(text); versionCount > 45 {
+			t.Errorf("the log has %d versions after 300 s, expected at most 45", versionCount)
+		}
+	})
+}
+
+func TestHeavyWriterKeepsItsJournalShareAcrossARestart(t *testing.T) {
+	isControl := selectOpenBugCase(t)
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		fillJournal := func(prefix string) {
+			for index := range 1000 {
+				name := prefix + string(rune('a'+index/26%26)) + string(rune('a'+index%26))
+				if c.gateways[0].getClient("heavy").write(name, c.parseContent(name+"*200000")) != nil {
+					return
+				}
+			}
+			t.Fatal("the journal refused none of 1000 saves")
+		}
+		c.runScript("A partition; wait 30s")
+		fillJournal("first")
+		if !isControl {
+			c.runScript("A crash; wait 30s")
+		}
+		fillJournal("second")
+		c.runScript("A.colleague write plan.dwg plan*1000000")
+	})
+}
+
+// unlistableStore fails each listing while failsListings is set.
+type unlistableStore struct {
+	objectstore.Store
+	failsListings *atomic.Bool
+}
+
+func (s unlistableStore) List(ctx context.Context, options objectstore.ListOptions) (objectstore.Page, error) {
+	if s.failsListings.Load() {
+		return objectstore.Page{}, errors.Join(errors.New("503 SlowDown"), platform.Sleep(ctx, platform.System{}, defaultLatency))
+	}
+	return s.Store.List(ctx, options)
+}
+
+// In the control case, the listings begin to fail after the start.
+func TestGatewayThatStartsWithoutListingsStoresSaves(t *testing.T) {
+	isControl := selectOpenBugCase(t)
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		var failsListings atomic.Bool
+		c.gateways[0].adjustConfig = func(config *site.Config) { config.Bucket = unlistableStore{config.Bucket, &failsListings} }
+		c.runScript("share f v1; A crash; sync; A write f v2; sync")
+		failsListings.Store(true)
+		if !isControl {
+			c.runScript("A crash")
+		}
+		c.runScript("wait 10s; A write f v3; wait 30s; B read f => v3")
+	})
+}
+
+// throttledStore sends one response body at a time, at bytesPerSecond.
+type throttledStore struct {
+	objectstore.Store
+	bytesPerSecond int
+	semaphore      chan struct{}
+}
+
+func (s throttledStore) Get(ctx context.Context, key string, options objectstore.GetOptions) (objectstore.Object, error) {
+	object, err := s.Store.Get(ctx, key, options)
+	for remainingBytes := len(object.Body); err == nil && remainingBytes > 0; remainingBytes -= 16 << 10 {
+		s.semaphore <- struct{}{}
+		err = platform.Sleep(ctx, platform.System{}, time.Duration(min(remainingBytes, 16<<10))*time.Second/time.Duration(s.bytesPerSecond))
+		<-s.semaphore
+	}
+	return object, err
+}
+
+func TestStartOfALargeVersionIsReadableInTimeOnASlowLink(t *testing.T) {
+	bytesPerSecond := 250_000
+	if selectOpenBugCase(t) {
+		bytesPerSecond *= 100
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		c.gateways[1].adjustConfig = func(config *site.Config) {
+			config.Bucket = throttledStore{config.Bucket, bytesPerSecond, make(chan struct{}, 1)}
+			config.Cache.MaxCacheBytes = 1 << 30
+		}
+		c.runScript("B crash; sync; share f v1*1000000; A write f v2+rest*10000000; wait 22s")
+		startTime := time.Now()
+		c.runScript("B open h f read; B read-at h 0 2 => v2")
+		if age := 22*time.Second + time.Since(startTime); age > 30*time.Second {
+			t.Errorf("the first bytes were read %s after the save, expected within 30s", age)
+		}
+	})
+}
