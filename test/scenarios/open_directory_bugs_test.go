@@ -149,3 +149,10 @@ func TestThousandsOfRenumberedFilesAppearWithin30Seconds(t *testing.T) {
 	}
 	checkRenumberingFreshness(t, fileCount)
 }
+
+func TestLateRemovalOfASwappedDirectoryRestoresNoFile(t *testing.T) {
+	runOpenScript(t, nil, `repeat 1 A mkdir p; share p/f v1; A partition; wait 10s; B delete-tree p; wait 10s; A latency 500ms
+		repeat 1 A mkdir new; A write new/f v2; A rename p old; A rename new p; A delete-tree old; $trigger; wait 20s; A heal; wait 40s
+		repeat 1 B heal; sync; wait 10s
+		tree => p/f=v2`, "wait 1s", "B partition")
+}
