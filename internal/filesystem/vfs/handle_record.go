@@ -16,8 +16,6 @@ import (
 type RecoveryConfig struct {
 	Journal    *journal.Journal
 	Continuity *continuity.Tracker
-	// IsEnabled reports whether every release that may open the journal knows these records. It must not block.
-	IsEnabled func() bool
 }
 
 var errNoHandleRecords = fmt.Errorf("the handle cannot outlive the process: %w", errors.ErrUnsupported)
@@ -84,9 +82,6 @@ func (v *Volume) confirmRecords(needsStandby bool) error {
 
 func (h *fileHandle) StoreRecord(_ context.Context, serverRecord []byte) error {
 	v, file := h.volume, h.node
-	if !v.config.Recovery.IsEnabled() {
-		return errNoHandleRecords
-	}
 	file.mu.Lock()
 	if h.isClosed {
 		file.mu.Unlock()
@@ -165,7 +160,7 @@ func (h *fileHandle) removeRecord() {
 // StoreRecord does not support named streams, whose unflushed writes are only in memory.
 func (h *directoryHandle) StoreRecord(_ context.Context, serverRecord []byte) (err error) {
 	v := h.volume
-	if !v.config.Recovery.IsEnabled() || h.getStream() != "" {
+	if h.getStream() != "" {
 		return errNoHandleRecords
 	}
 	h.node.mu.Lock()

@@ -303,7 +303,7 @@ func (v *Volume) TakeRecoveredHandles() (handles []RecoveredHandle, isComplete b
 		}
 		handles = append(handles, next)
 	}
-	return handles, v.config.Recovery.Continuity.IsContinuous() && v.config.Recovery.IsEnabled()
+	return handles, v.config.Recovery.Continuity.IsContinuous()
 }
 
 // readsOutdatedData reports whether the file's name or a draft has other bytes for the handle's stream than the handle builds on.

@@ -93,7 +93,7 @@ func (s *session) appendToLog(writeTime time.Time) error {
 func (n *node) listOutdatedSessions(writer *session) (outdated []*session) {
 	needsState := n.needsState()
 	for s := range n.visitSessions {
-		if s != writer && !s.isDirty() || !s.stream.branch.volume.config.Recovery.IsEnabled() {
+		if s != writer && !s.isDirty() {
 			continue
 		}
 		content := s.getContent()

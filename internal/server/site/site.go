@@ -247,8 +247,7 @@ func (s *Site) openVolume() (err error) {
 	})
 	c.VFS.References = s.references
 	c.VFS.GetSplitTime, c.VFS.GetSplitPosition = c.Membership.GetSplitTime, c.Membership.GetSplitPosition
-	hasFormatVersion4 := func() bool { return s.Index.FormatVersion() >= namespace.FormatVersion4 }
-	c.VFS.Recovery = vfs.RecoveryConfig{Journal: s.Journal, Continuity: s.Continuity, IsEnabled: hasFormatVersion4}
+	c.VFS.Recovery = vfs.RecoveryConfig{Journal: s.Journal, Continuity: s.Continuity}
 	s.Volume, err = vfs.New(c.VFS)
 	return err
 }
