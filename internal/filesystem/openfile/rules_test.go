@@ -51,6 +51,9 @@ func TestRules(t *testing.T) {
 			steps: "B:write 4 7, B:close, A:size, A:resize 6, A:close", current: "ooooBB", reported: "ooooBBB"},
 		"a resize within unknown appends keeps both": {steps: "B:write 4 7, B:close, A:resize 6, A:close", current: "oooo00", copies: "ooooBBB"},
 		"locked writes that another has merged outlive their session": {
+			steps:   "A:lock, A:write 0 1, B:lock, B:read, A:abort, C:open, C:lock, C:read, C:write 1 2, C:close, B:close",
+			current: "ACoo"},
+		"a later write to the bytes of an ended session merges": {
 			steps:   "A:lock, A:write 0 1, B:lock, B:read, A:abort, C:open, C:lock, C:read, C:write 0 1, B:lock, B:read, B:write 1 2, B:close, C:close",
 			current: "CBoo"},
 		"a read replaces the writes of a lost session that another has not seen": {
