@@ -5,7 +5,20 @@ Comparisons between releases, and the commits behind the manual's results. [Perf
 
 ## What the fixes after df049876 cost
 
-[The manual's figures](../docs/performance.md#the-current-version) are of 76a9a940, before the last fixes of regressions. Those of df049876 against 9e351ba are in that page at df049876.
+[The manual's figures](../docs/performance.md#the-current-version) are of 29824c27, before three small fixes. Those of df049876 against 9e351ba are in that page at df049876. These are of 76a9a940:
+
+| Save-to-open with 0.1% loss, ms | 76a9a940 | df049876 | Target |
+|---|---|---|---|
+| All saves, p50 | 218, 208, 237 | 245, 209, 240 | 210, **missed** in two |
+| All saves, p99; the floor's is 278 to 341 | 582, 617, 568 | 584, 627, 549 | 500, **missed** |
+| All saves, maximum | 4,512, 6,293, 1,955 | 1,063, 2,099, 1,897 | |
+| Small and warm, p99 | 406, 400, 422 | 426, 366, 405 | 360, **missed** |
+| Small and cold, p99 | 467, 553, 594 | 563, 629, 619 | |
+| Above each save's own floor, p99 | 297, 316, 320 | 282, 339, 311 | 200, **missed** |
+| Acknowledgement of a small save, p99 | 23.8, 22.8, 22.8 | 24.2, 23.1, 22.5 | 20, **missed** |
+| Puts for each save | 3.32, 3.44, 3.25 | 3.19, 3.33, 3.34 | |
+
+In the office it made 1,826, 2,048 and 2,040 saves a second against 2,249, 2,169 and 2,079. One client's open and read took 1.31, 1.24 and 1.17 ms against 0.98, 1.12 and 1.09, and Samba's 1.44, 1.32 and 1.47.
 
 ## Tested commits
 

@@ -7,3 +7,4 @@
 - **Cost:** Each first whole save of a colleague's stored version has a review after 30 minutes, which fetches that user's records. It was not measured. The matrix has as many notices as before, 266.
 - **Remains:** A record that arrives after that review, or after a partial save.
 - **Test:** `late_records.txt`, of which three cases failed without the fix.
+- **Regression:** that review held the replaced version, so `gc --release` kept it for 30 minutes, which `history/release_deletes_history_of_look_alike.py` showed. It no longer does.

@@ -6,3 +6,5 @@
 - **Limit:** Files still come back if that removal reaches the feed only after the restore, or a restart has forgotten it. The race can leave a needless report.
 - **Tests:** `replaced_directories.txt`, and `directories/directory_deleted_at_both_sites_returns.py`, which failed without the fix.
 - **Expected failure:** `directories/late_removal_of_swapped_directory_restores_files.py`.
+- **Second fix:** the scenario failed in 6 of 400 runs, because a site that caught up restored between the batch with the move and that with the removal. The restore now waits until the feed is current, so an outage can delay it.
+  That alone still failed in 9 of 1,000: the site counted as current as soon as its own append or a push overtook its poll, although it was 20 s behind. A site that is not current now polls to the real end.

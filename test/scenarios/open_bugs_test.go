@@ -59,3 +59,11 @@ func TestStalePatchOfAReadPageMakesOneCopy(t *testing.T) { runOpenScenarios(t, "
 func TestStalePatchWithAHeaderInOneOfficeMakesACopy(t *testing.T) {
 	runOpenScenarios(t, "local_stale_patch")
 }
+
+func TestOldPathTakesNoNewFile(t *testing.T) { runOpenScenarios(t, "old_path_create") }
+
+func TestRenameOfAMergedDirectoryTakesNoOtherFile(t *testing.T) {
+	runOpenScenarios(t, "merged_directory_rename")
+}
+
+func TestOpenNewFileHidesNoRemoteSave(t *testing.T) { runOpenScenarios(t, "open_new_file") }

@@ -277,6 +277,9 @@ func (v *Volume) checkRemovedDirectory(ctx context.Context, directoryID uint64) 
 	switch {
 	case err != nil || directory == nil:
 	case directory.LastMoveId != change.LastMoveId && !isTemporary: // Under a temporary name, the other site is deleting it too.
+		if v.config.IsFeedCurrent != nil && !v.config.IsFeedCurrent() { // A later batch may have that site's removal.
+			return false
+		}
 		if err = v.restoreDeletedTree(decodeClient(change.Client), directoryID, change.Time-int64(maxReplacementDelay), change.MoverPosition); err == nil {
 			v.forgetDirectoryChange(directoryID)
 		}

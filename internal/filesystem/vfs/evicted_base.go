@@ -48,7 +48,7 @@ func (v *Volume) copyStoredVersion(ctx context.Context, review *record.SaveRevie
 	}
 	return v.updateIn(review.DirectoryId, func(t *transaction) error {
 		t.PutLocal(makeReviewKey(review), nil)
-		t.onCommit(func() { v.config.Cache.Release(review.Replaced.Content) })
+		t.onCommit(func() { v.config.Cache.Release(getRetainedContent(review)) })
 		directoryID, err := t.findLiveSuccessor(review.DirectoryId)
 		if err != nil {
 			return err

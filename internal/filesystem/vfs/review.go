@@ -43,8 +43,17 @@ func (v *Volume) loadReviews() error {
 	})
 }
 
+// getRetainedContent returns nil for the delayed review of a first edit, which is too common to hold up a collection. What
+// that has replaced is stored, and is a handoff version, which only an administrator's release deletes so soon.
+func getRetainedContent(review *record.SaveReview) *record.Content {
+	if review.IsDelayed && review.NamesReplaced && review.Record.GetIsFirstRead() {
+		return nil
+	}
+	return review.Replaced.Content
+}
+
 func (v *Volume) queueReview(review *record.SaveReview) {
-	v.config.Cache.Retain(review.Replaced.Content)
+	v.config.Cache.Retain(getRetainedContent(review))
 	switch {
 	case review.IsDelayed:
 		v.reviews.delayed.add(review.SaveId)
@@ -183,7 +192,7 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 	// No sync is needed, because a crash repeats the review.
 	return v.updateIn(review.DirectoryId, func(t *transaction) error {
 		t.PutLocal(makeReviewKey(review), nil)
-		t.onCommit(func() { v.config.Cache.Release(review.Replaced.Content) })
+		t.onCommit(func() { v.config.Cache.Release(getRetainedContent(review)) })
 		if decision.Verdict != conflict.VerdictDiverged && !review.IsDelayed && review.AwaitsRecords && needsDelayedReview(found, review.Replaced) {
 			delayed := proto.CloneOf(review)
 			delayed.IsDelayed, delayed.WasCurrent = true, review.WasCurrent && decision.Verdict == conflict.VerdictCurrent

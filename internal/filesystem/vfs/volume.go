@@ -40,6 +40,8 @@ type Config struct {
 	References *references.Tracker
 	// IsStoreReachable must not block.
 	IsStoreReachable func() bool
+	// IsFeedCurrent, if set, is false while the site catches up with the feed. It must not block.
+	IsFeedCurrent func() bool
 	// ReserveSave, if not nil, returns how long a device must wait before it begins a save. It must not block.
 	ReserveSave func(device [16]byte) time.Duration
 	// CopiesAmbiguousSaves, if not nil, reports whether an ambiguous save of the file at path gets a conflict copy. It must not block.

@@ -27,11 +27,11 @@ func (f *follower) pollBucket(ctx context.Context) error {
 	}
 }
 
-// readToEnd reads to the first missing batch or, if trustsPushes, until pushes overtake it.
+// readToEnd reads to the first missing batch or, if trustsPushes and the follower is current, until pushes overtake it.
 func (f *follower) readToEnd(ctx context.Context, trustsPushes bool) error {
 	err := f.client.log.readForward(ctx, f.getReceived().Position, func(batch *storedBatch) (bool, error) {
 		isNew, err := f.acceptStored(ctx, batch)
-		return isNew || !trustsPushes, err
+		return isNew || !trustsPushes || !f.client.IsCurrent(), err // After an outage, what overtakes the poll can be old.
 	})
 	if err != nil {
 		return err

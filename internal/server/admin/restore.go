@@ -13,6 +13,7 @@ import (
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
+	"sitefs/internal/replication/presence"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/server/admin/api"
 	"sitefs/internal/server/admin/httpserver"
@@ -130,12 +131,24 @@ func (s *Service) parseRestoreRequest(request api.RestoreRequest) (_ api.Restore
 	return request, err
 }
 
+// waitForRemoteCloses lets the announcement arrive if another site has just closed its last writer at or beneath path.
+func (s *Service) waitForRemoteCloses(ctx context.Context, path string) {
+	const timeout, pollInterval = 3 * time.Second, 50 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	isWriter := func(editor presence.Editor) bool { return editor.IsWriter }
+	for ctx.Err() == nil && slices.ContainsFunc(s.config.Presence.ListRemoteEditors(path), isWriter) {
+		_ = platform.Sleep(ctx, platform.System{}, pollInterval)
+	}
+}
+
 // runRestore first lets this site store its changes beneath the path, since history is in the store.
 func (s *Service) runRestore(ctx context.Context, job *restore.Job) error {
 	job.ClockOffsets = s.sites.ListWrongClocks(restore.MinClockOffset)
 	if job.Request.VersionID == "" && s.requireStore() == nil {
 		maps.Copy(job.ClockOffsets, s.findPastClockErrors(ctx, job.Request.At))
 	}
+	s.waitForRemoteCloses(ctx, job.Request.Path)
 	// Drafts come first: one that becomes a version meanwhile then shows in the pending changes.
 	job.FlushedPaths = s.listDraftsWithin(job.Request.Path)
 	job.ListOpenFiles = func() []api.OpenFile {

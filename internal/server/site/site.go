@@ -220,7 +220,7 @@ func (s *Site) openVolume() (err error) {
 	c := s.config
 	c.VFS.Runtime, c.VFS.Logger, c.VFS.Replica, c.VFS.Cache = c.Runtime, c.Logger, s.Replica, s.Cache
 	c.VFS.IsStoreReachable, c.VFS.IsIndexRebuilding, c.VFS.MarkUsed = s.Monitor.IsReachable, s.isRebuilding.Load, s.Feed.MarkUsed
-	c.VFS.MarkSaved = s.Feed.MarkSaved
+	c.VFS.MarkSaved, c.VFS.IsFeedCurrent = s.Feed.MarkSaved, s.Feed.IsCurrent
 	if c.VFS.ReserveSave == nil {
 		c.VFS.ReserveSave = s.Uploader.ReserveSave
 	}
