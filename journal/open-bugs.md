@@ -2,7 +2,7 @@
 
 [The manual](../docs/known-issues.md) lists every open bug, and says which have a script that is expected to fail. Those are the `open` rows of [`scripts.tsv`](../test/regression/scripts.tsv).
 A bug's file in [`bugs/`](bugs) says what was tried. One without a file had no fix tried, or is in the file of a related bug: search `bugs/` for its ID.
-This page has what is known of the bugs without a script, and the leads. Where it names a bug that the manual no longer lists, that bug is fixed.
+This page has what is known of the bugs without a script, and the leads. Where it names a bug that the manual no longer lists, that bug is fixed, and one that the manual marks *Script* has got its test since.
 
 ## Without a test
 
