@@ -7,3 +7,4 @@
 - **Cost:** The damaged save is stored that much later.
 - **Remains:** A save that is still pending then, and is damaged at the standby, is lost with a report.
 - **Test:** `pairs/damage_handover_drops_intact_saves.py`, whose first form the tester saw fail without the fix. It now checks all 24 saves, and runs no `drain`, which the handover interrupts.
+- **Second fix:** There is no handover: the primary [reads the damaged blocks from its peer](journal-37.md#second-fix-no-handover). A save survives if each block is intact at one member.

@@ -141,8 +141,6 @@ type facts struct {
 	// diskStall is for how long the primary's disk has been in a sync that the standby's has finished.
 	diskStall     time.Duration
 	hasSyncFailed bool
-	// hasDamagedSave says that the primary cannot read an unstored save, of which its standby has a copy.
-	hasDamagedSave bool
 	// isOutOfSpace says that the primary refuses clients until its disk has space.
 	isOutOfSpace bool
 	// isStopping follows actionStop and actionAbort. hasResigned says that no further sync will succeed, so the
@@ -253,7 +251,7 @@ func decideAsPrimary(f facts) action {
 	own := f.self.Copy
 	isStandbyRequired := own.Standing == standingCurrent
 	hasLostStandby := isStandbyRequired && f.synchronousSessionNumber != own.SessionNumber
-	isHandoverDue := (f.peer.GetRequestsHandover() || f.hasDamagedSave) && f.self.UnprotectedReason == "" || isStandbyRequired && !hasLostStandby && isStandbyPreferred(f)
+	isHandoverDue := f.peer.GetRequestsHandover() && f.self.UnprotectedReason == "" || isStandbyRequired && !hasLostStandby && isStandbyPreferred(f)
 	isDiskFaulty := f.hasSyncFailed || f.diskStall >= diskStallTimeout
 	switch {
 	case f.hasResigned:
@@ -478,7 +476,7 @@ func needsRecovery(f facts) bool {
 	case own.IsDrained || len(own.History) == 0:
 		return false
 	case f.peer != nil:
-		return f.getPeerRole() == RolePrimary && !history(f.peer.Copy.History).containsCopy(own)
+		return f.getPeerRole() == RolePrimary && (f.peer.RequiresPeerRecovery || !history(f.peer.Copy.History).containsCopy(own))
 	case f.recordAge < restartTimeout, f.mayRestoredCopyLackSaves(): // A recovery's timeline could outrank the standby's.
 		return false
 	}
@@ -544,7 +542,8 @@ func isPeerUnaccounted(f facts) bool {
 // needsSession reports whether a primary should start to replicate to its peer.
 func needsSession(f facts) bool {
 	isPeerReady := f.getPeerRole() == RoleWaiting && !f.peer.IsLeaving && history(f.self.Copy.History).mayDiscardCopy(f.peer)
-	return isPeerReady && f.self.Copy.Standing == standingSole && !f.isStopping
+	isRecoveryDue := f.self.RequiresPeerRecovery && f.peer.GetServesFileReads() && hasUndrainedCopy(f.peer)
+	return isPeerReady && !isRecoveryDue && f.self.Copy.Standing == standingSole && !f.isStopping
 }
 
 // hasFollowedPrimary reports whether a candidate has everything that clients saw until moments ago.

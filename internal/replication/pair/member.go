@@ -101,8 +101,6 @@ type Member struct {
 	handoverRequestCount, forceRequestCount int
 	takeoverCount                           int64
 	termCount                               int
-	// damagedSaveIDs holds the saves for which this process has planned a handover.
-	damagedSaveIDs map[uint64]bool
 	// hasCopyMarker is the last result of continuity.HasCopyMarker.
 	hasCopyMarker bool
 	// areFilesMerged says that a primary has merged mergedRootFiles since this member's last term.
@@ -119,7 +117,7 @@ func Open(config Config) (_ *Member, err error) {
 		config: config, runtime: runtime, logger: config.Site.Logger, store: objectstore.WithPrefix(config.Site.Bucket, config.Site.Prefix),
 		processID: platform.NewID(runtime), startTime: runtime.Now(), role: RoleWaiting, stores: map[slot]kv.Store{},
 		factsChanged: platform.NewSignal(runtime), decided: platform.NewSignal(runtime), announcementChanged: platform.NewSignal(runtime),
-		stateLock: platform.NewSemaphore(runtime, 1), damagedSaveIDs: map[uint64]bool{},
+		stateLock: platform.NewSemaphore(runtime, 1),
 	}
 	if m.state, err = loadState(runtime, config.Disk); err == nil && m.state.DiskId == "" {
 		m.state.DiskId, err = m.chooseDiskID()
@@ -295,7 +293,7 @@ func (m *Member) gatherFacts() facts {
 		f.claimID, f.hasClaimOutlastedPause = m.claim.history.getLast().Id, m.claim.isPeerSilent && m.runningSince > m.claim.startTime
 	}
 	if a := m.activity; a != nil {
-		f.isStopping, f.hasDamagedSave = a.ctx.Err() != nil, a.hasDamagedSave
+		f.isStopping = a.ctx.Err() != nil
 		f.hasResigned = a.isAborted || a.isClosed
 		f.synchronousSessionNumber = a.getSynchronousSessionNumber()
 		if f.synchronousSessionNumber != 0 {

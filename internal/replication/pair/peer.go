@@ -52,6 +52,7 @@ func (m *Member) getAnnouncement() *pairpb.Announcement {
 		SupportedFormatVersion: namespace.FormatVersion, Role: string(m.role), Copy: m.state.Copy,
 		IsLeaving: m.isLeaving, RequestsHandover: m.handoverRequestCount > 0, AcceptsMerge: true, LinksOldFiles: true, RecordsEndedSessions: true, HasUnmergedFiles: m.hasUnmergedFiles(),
 		StoreAccess: m.storeAccess.getStableHealth(m.getTime()), DiskSpace: m.diskSpace.getStableHealth(m.getTime()), HasCopyMarker: m.hasCopyMarker,
+		ServesFileReads: true, RequiresPeerRecovery: m.state.RequiresPeerRecovery,
 	}
 	if m.role == RolePrimary {
 		announcement.UnprotectedReason = m.explainUnprotectedPrimary()

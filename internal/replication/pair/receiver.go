@@ -38,6 +38,9 @@ func (r *receiver) handleMessage(header *pairpb.Header, body []byte) (err error)
 		r.member.queueMerge(r.link, header, body)
 		return nil
 	}
+	if header.Kind == pairpb.Header_KIND_READ_FILE {
+		return r.answerFileRead(header)
+	}
 	if isBegin := header.Kind == pairpb.Header_KIND_BEGIN; isBegin != (r.copy == nil) {
 		return newUnexpectedError(header)
 	}
@@ -188,6 +191,7 @@ func (r *receiver) completeSession(header *pairpb.Header) error {
 	err := r.member.changeState(func(state *pairpb.MemberState) {
 		replaced, _ = getSlots(state)
 		state.MayLackPeerState, state.AloneTime, state.AlonePosition = false, 0, 0
+		state.RequiresPeerRecovery = false
 		state.UsesAlternateSlot = !state.UsesAlternateSlot
 		state.Copy = &pairpb.Copy{History: r.copy.History, SessionNumber: r.copy.SessionNumber, Standing: standingCurrent, IsIndexBehind: true, IsContinuous: true}
 	})

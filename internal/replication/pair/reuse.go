@@ -37,23 +37,31 @@ func (m *mirror) linkBlobs(s *session, files []*sharedFile) (missing []*sharedFi
 			missing = append(missing, file)
 		}
 	}
-	isLinked := make([]bool, len(blobs))
+	isLinked, isAbsent := make([]bool, len(blobs)), make([]bool, len(blobs))
 	err = platform.ForEach(s.link.ctx, s.link.runtime, len(blobs), concurrentHashCount, func(_ context.Context, index int) error {
 		return m.visitFile(blobs[index], func(file *sharedFile, opened platform.File) (err error) {
-			isLinked[index], err = s.linkBlob(file, opened)
+			isLinked[index], isAbsent[index], err = s.linkBlob(file, opened)
 			return err
 		})
 	})
+	isBeyondRepair := map[string]bool{}
 	for index, file := range blobs {
 		if !isLinked[index] {
 			missing = append(missing, file)
 		}
+		_ = file.visitName(func(name string) error {
+			isBeyondRepair[name] = isLinked[index] || isAbsent[index]
+			return nil
+		})
+	}
+	if err == nil && s.repairBlobs != nil { // The old copy may be the only intact one.
+		err = s.repairBlobs(s.link.ctx, isBeyondRepair)
 	}
 	return missing, err
 }
 
-// linkBlob reports whether the standby has the bytes of file, and has been told to link them.
-func (s *session) linkBlob(file *sharedFile, opened platform.File) (isLinked bool, err error) {
+// linkBlob reports whether the standby has the bytes of file, and has been told to link them. isAbsent says that it lacks the file.
+func (s *session) linkBlob(file *sharedFile, opened platform.File) (isLinked, isAbsent bool, err error) {
 	var remote *request
 	var changeCount uint64
 	_ = file.visitName(func(name string) error {
@@ -64,15 +72,15 @@ func (s *session) linkBlob(file *sharedFile, opened platform.File) (isLinked boo
 	})
 	size, err := opened.Size()
 	if remote == nil || err != nil {
-		return false, err
+		return false, false, err
 	}
 	timeout := bulkTimeout + time.Duration(concurrentHashCount*size/minHashBytesPerSecond)*time.Second
 	if err := remote.wait(timeout); err != nil || len(remote.response) == 0 {
-		return false, err
+		return false, err == nil, err
 	}
 	hash, err := computeFileHash(s.link.ctx, opened)
 	if err != nil || !bytes.Equal(hash, remote.response) {
-		return false, err
+		return false, false, err
 	}
 	_ = file.visitName(func(name string) error {
 		if isLinked = file.changeCount == changeCount && !file.hasWriter.Load(); isLinked {
@@ -81,7 +89,7 @@ func (s *session) linkBlob(file *sharedFile, opened platform.File) (isLinked boo
 		}
 		return nil
 	})
-	return isLinked, nil
+	return isLinked, false, nil
 }
 
 func computeFileHash(ctx context.Context, file platform.File) ([]byte, error) {

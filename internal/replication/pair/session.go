@@ -31,6 +31,8 @@ type session struct {
 	number uint64
 	// reusesOldCopy says that the standby can take files from its old copy.
 	reusesOldCopy bool
+	// repairBlobs is cache.Cache.RepairBlobs, or nil if the old copy has no unstored save.
+	repairBlobs func(ctx context.Context, isSkipped map[string]bool) error
 	// Syncs wait for the standby once isSynchronous is set. isComplete follows when the standby has a whole copy.
 	isSynchronous, isComplete atomic.Bool
 	uncopiedBytes             atomic.Int64

@@ -3,7 +3,6 @@ package pair
 import (
 	"context"
 	"errors"
-	"math"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -26,9 +25,6 @@ const (
 
 // inheritedChangesTimeout is how long a recovery waits for a primary that stores no change, although the store is reachable.
 const inheritedChangesTimeout = 30 * time.Second
-
-// intactSaveTimeout is how long a primary with a damaged save waits for a backlog that does not shrink.
-const intactSaveTimeout = time.Minute
 
 // activity is one run of the site on the member's copy: a term as primary, or a recovery.
 type activity struct {
@@ -56,8 +52,6 @@ type activity struct {
 	getFeedPosition                  func() uint64
 	endEpoch                         func()
 	isAborted, isAbandoned, isClosed bool
-	hasDamagedSave                   bool
-	damageWait                       damageWait
 	sessionCount                     uint64
 	nextSessionTime                  time.Duration
 	sessionBackoff                   platform.Backoff
@@ -167,6 +161,7 @@ func (m *Member) startTerm(f facts) error {
 	config.Journal.Disk = mirroredDisk{disk, a.mirror}
 	config.Cache.Disk = config.Journal.Disk
 	config.Cache.Observer = a.itemSender
+	config.Cache.ReadPeerFile = m.readPeerFileOrRequireRecovery
 	config.Membership.IsCurrent = hasFollowedPrimary(f) && !f.self.HasCopyMarker
 	claimFacts := f
 	claimFacts.isForced = f.isForced || m.claim.isForced
@@ -195,9 +190,6 @@ func (m *Member) startTerm(f facts) error {
 		return mayBeSuperseded(m.gatherFacts())
 	}
 	config.Membership.ReceiveState = func(ctx context.Context, merge site.MergeFunc) error { return m.receiveState(ctx, a, merge) }
-	config.Uploader.RequestIntactCopy = func(saveID uint64, pendingNameCount int) bool {
-		return m.requestIntactCopy(a, saveID, pendingNameCount)
-	}
 	config.Uploader.GetInheritedChangeID = a.inheritedChangeID.Load
 	term := Term{ID: strconv.FormatUint(f.claimID, 16), Site: config, WaitUntilCurrent: func(ctx context.Context) error { return m.waitForLease(ctx, a) }}
 	hasPeerStopped := hasPeerStoppedServing(f)
@@ -228,41 +220,14 @@ func (m *Member) startTerm(f facts) error {
 	return nil
 }
 
-// damageWait is a term's wait for its intact saves, whose copies at the standby nothing has checked.
-type damageWait struct {
-	saveIDs map[uint64]bool
-	// minPendingNameCount is the smallest backlog since the first damage, which was reached at progressTime.
-	minPendingNameCount int
-	progressTime        time.Duration
-}
-
-// requestIntactCopy reports whether a standby that has its own copy of the damaged save saveID will take over. It does once
-// the other saves are stored or make no progress. A member hands over once for each save, since both copies may be damaged.
-func (m *Member) requestIntactCopy(a *activity, saveID uint64, pendingNameCount int) (isDeferred bool) {
-	m.update(func() {
-		w, now := &a.damageWait, m.getTime()
-		hasStandby := m.activity == a && m.gatherFacts().canStandbyReplaceDisk()
-		if isDeferred = hasStandby && (w.saveIDs[saveID] || !m.damagedSaveIDs[saveID]); !isDeferred {
-			return
-		}
-		if w.saveIDs == nil {
-			w.saveIDs, w.minPendingNameCount = map[uint64]bool{}, math.MaxInt
-		}
-		w.saveIDs[saveID], m.damagedSaveIDs[saveID] = true, true
-		if pendingNameCount < w.minPendingNameCount {
-			w.minPendingNameCount, w.progressTime = pendingNameCount, now
-		}
-		if pendingNameCount <= len(w.saveIDs) || now-w.progressTime >= intactSaveTimeout {
-			m.logger.Error("a save is damaged on this disk, so the standby takes over with its copy", "save_id", saveID)
-			a.hasDamagedSave = true
-		}
-	})
-	return isDeferred || a.ctx.Err() != nil
-}
-
 func (m *Member) enableSessions(a *activity, opened *site.Site) error {
 	a.mirror.feedPosition = opened.Index.Position()
 	m.refreshCopyMarker() // The site may have created it.
+	if len(opened.Journal.DamagedSegments()) > 0 || len(opened.Journal.Damaged()) > 0 {
+		if err := m.requirePeerRecovery(); err != nil {
+			return err
+		}
+	}
 	var inherited *record.Change
 	state := m.getState()
 	if state.MayLackPeerState {
@@ -366,6 +331,9 @@ func (m *Member) maintainTerm(f facts) {
 	a.sessionCount++
 	a.nextSessionTime = f.now + a.sessionBackoff.Next(m.runtime)
 	s, items := &session{link: l, number: a.sessionCount, reusesOldCopy: f.peer.LinksOldFiles, released: m.runtime.NewEvent()}, a.items
+	if f.peer.ServesFileReads && hasUndrainedCopy(f.peer) {
+		s.repairBlobs = items.RepairBlobs
+	}
 	m.logger.Info("copying the journal to the standby", "peer", f.peer.Member)
 	l.startTask(a.sessionTasks, func() error {
 		files, err := a.mirror.beginSession(s, m.getState().Copy)
@@ -401,7 +369,7 @@ func (m *Member) requireStandby(s *session) error {
 		state.Copy.Standing = standingCurrent
 		state.Copy.SessionNumber = s.number
 		state.Copy.HasServedAlone = false
-		state.AloneTime, state.AlonePosition = 0, 0
+		state.AloneTime, state.AlonePosition, state.RequiresPeerRecovery = 0, 0, false
 	})
 }
 
@@ -448,6 +416,7 @@ func (m *Member) startRecovery(f facts) error {
 				state.Copy.HasUnmergedState = true
 			})
 		}
+		config.Cache.ReadPeerFile = m.readPeerFile
 		config.Membership.OnOpened = func(opened *site.Site) error {
 			if err := m.recordAlonePosition(opened); err != nil {
 				return err

@@ -66,9 +66,6 @@ func (u *upload) handleDamage(ctx context.Context, version *record.Version, caus
 		return nil
 	}
 	if errors.Is(cause, cache.ErrDamaged) && version.Content.LocalId != 0 {
-		if u.config.RequestIntactCopy != nil && u.config.RequestIntactCopy(version.SaveId, len(u.config.Replica.ListPendingKeys())) {
-			return nil
-		}
 		return u.config.Replica.Reconcile(dropVersion)
 	}
 	damage, isStoredDamage := errors.AsType[*cache.StoredDamageError](cause)

@@ -37,8 +37,6 @@ type Config struct {
 	KeepDamagedEdit func(ctx context.Context, directoryID uint64, edit *record.Version) error
 	// IsUndoPending, if set, reports whether the undo of a tombstone only waits for disk space.
 	IsUndoPending func(tombstone *record.Version) bool
-	// RequestIntactCopy, if set, reports whether another gateway will take over a save whose local content is damaged.
-	RequestIntactCopy func(saveID uint64, pendingNameCount int) bool
 	// GetInheritedChangeID, if set, returns the last change that a pair's former primary may store too, or 0.
 	GetInheritedChangeID func() uint64
 	// IsNameHeld, if set, reports whether the pending changes of key must not be stored yet. It must not block.

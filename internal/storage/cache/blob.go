@@ -34,6 +34,8 @@ type blob struct {
 	isComplete bool
 	// isLogged says that an entry of a write log has named the blob.
 	isLogged atomic.Bool
+	// hasUsedPeer says that a damaged block has been read from the peer.
+	hasUsedPeer atomic.Bool
 
 	// writer and syncing are set before isFile. writer stays open until the blob is complete and synced, because
 	// the kernel may forget a write-back error of a closed file.
@@ -138,15 +140,26 @@ func (c *Cache) readBlob(b *blob, buffer []byte, offset int64) (err error) {
 	b.mu.Unlock()
 	switch {
 	case state.memory != nil:
-	case state.isFile:
-		err = c.blobFiles.Read(b.id, state.checksums, 0, buffer, offset)
 	default:
-		err = state.checksums.Read(payloadReader{c.config.Journal, state.payloadID}, 0, buffer, offset)
+		if err = c.readLocalBlob(b, state, buffer, offset); isBlobDamage(err) && c.config.ReadPeerFile != nil {
+			err = c.readDamagedBlob(b, state, buffer, offset)
+		}
 	}
-	if errors.Is(err, blockfile.ErrChecksum) || errors.Is(err, fs.ErrNotExist) {
+	if isBlobDamage(err) {
 		return fmt.Errorf("blob %016x: %w: %w", b.id, ErrDamaged, err)
 	}
 	return err
+}
+
+func (c *Cache) readLocalBlob(b *blob, state blobState, buffer []byte, offset int64) error {
+	if state.isFile {
+		return c.blobFiles.Read(b.id, state.checksums, 0, buffer, offset)
+	}
+	return state.checksums.Read(payloadReader{c.config.Journal, state.payloadID}, 0, buffer, offset)
+}
+
+func isBlobDamage(err error) bool {
+	return errors.Is(err, blockfile.ErrChecksum) || errors.Is(err, fs.ErrNotExist)
 }
 
 // releaseBlobs drops one reference to each blob.

@@ -72,6 +72,9 @@ type Config struct {
 	// OnStoredDamage receives stored content whose read failed with IsStoredDamage. It must not block, and may be nil.
 	OnStoredDamage func(*record.Content, error)
 	Logger         *slog.Logger
+	// ReadPeerFile, if not nil, returns a range of another gateway's copy of a file of Disk or of the journal, or
+	// the readable start of that range.
+	ReadPeerFile func(name string, offset, size int64) ([]byte, error)
 	// Checker may be nil. Saves then take no chunks from other files.
 	Checker ContentChecker
 	// Observer, which may be nil, is told of changes to the cached content.

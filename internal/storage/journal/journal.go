@@ -281,23 +281,44 @@ func (j *Journal) Replay(kind Kind, visit func(id ID, data []byte) error) error 
 
 // ReadPayload fills buffer from the payload of a live record, starting at offset.
 func (j *Journal) ReadPayload(id ID, buffer []byte, offset int64) error {
+	return j.accessPayload(id, buffer, offset, platform.File.ReadAt)
+}
+
+// RepairPayload writes the original bytes data over a damaged range of the payload of a live record, without a sync.
+func (j *Journal) RepairPayload(id ID, data []byte, offset int64) error {
+	return j.accessPayload(id, data, offset, platform.File.WriteAt)
+}
+
+func (j *Journal) accessPayload(id ID, buffer []byte, offset int64, access func(platform.File, []byte, int64) (int, error)) error {
 	j.mu.Lock()
 	live := j.records.get(id)
 	if live == nil || offset < 0 || offset+int64(len(buffer)) > live.payloadBytes {
 		j.mu.Unlock()
-		return fmt.Errorf("read %d bytes at offset %d of record %d: %w", len(buffer), offset, id, ErrNotLive)
+		return fmt.Errorf("access %d bytes at offset %d of record %d: %w", len(buffer), offset, id, ErrNotLive)
 	}
-	live.segment.readerCount.Add(1)
+	location, payloadOffset := live.segment, live.payloadOffset
+	location.readerCount.Add(1)
 	isBuffered := live.frameNumber > j.flushedNumber
 	j.mu.Unlock()
-	defer live.segment.readerCount.Add(-1)
+	defer location.readerCount.Add(-1)
 	if isBuffered {
 		if err := j.flushBuffer(); err != nil {
 			return err
 		}
 	}
-	_, err := live.segment.file.ReadAt(buffer, live.payloadOffset+offset)
+	_, err := access(location.file, buffer, payloadOffset+offset)
 	return err
+}
+
+// LocatePayload returns the path of the file that has the payload of record id, and its offset there. The path is
+// empty unless the record is live.
+func (j *Journal) LocatePayload(id ID) (path string, offset int64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if live := j.records.get(id); live != nil {
+		return j.getPath(live.segment.name), live.payloadOffset
+	}
+	return "", 0
 }
 
 // Damaged returns the damage that Open found, in ID order.

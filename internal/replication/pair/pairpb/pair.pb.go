@@ -182,6 +182,8 @@ const (
 	Header_KIND_HASH_OLD_CHUNKS Header_Kind = 32
 	// name, offset. Body: one of those hashes. Stands for a KIND_WRITE of that chunk.
 	Header_KIND_COPY_OLD_CHUNK Header_Kind = 33
+	// name, offset, size of at most 128 KiB. The response has the readable part of that range in the receiver's copy. It needs no session.
+	Header_KIND_READ_FILE Header_Kind = 34
 )
 
 // Enum value maps for Header_Kind.
@@ -215,6 +217,7 @@ var (
 		31: "KIND_LINK_OLD_FILE",
 		32: "KIND_HASH_OLD_CHUNKS",
 		33: "KIND_COPY_OLD_CHUNK",
+		34: "KIND_READ_FILE",
 	}
 	Header_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":      0,
@@ -245,6 +248,7 @@ var (
 		"KIND_LINK_OLD_FILE":    31,
 		"KIND_HASH_OLD_CHUNKS":  32,
 		"KIND_COPY_OLD_CHUNK":   33,
+		"KIND_READ_FILE":        34,
 	}
 )
 
@@ -585,8 +589,10 @@ type MemberState struct {
 	// The timeline of the last claim on which the member will never serve, and the session number that its copy had then.
 	WithdrawnClaimId       uint64 `protobuf:"fixed64,24,opt,name=withdrawn_claim_id,json=withdrawnClaimId,proto3" json:"withdrawn_claim_id,omitempty"`
 	WithdrawnSessionNumber uint64 `protobuf:"varint,25,opt,name=withdrawn_session_number,json=withdrawnSessionNumber,proto3" json:"withdrawn_session_number,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The copy has lost a save to damage, and the peer's copy, which may have it, was not available.
+	RequiresPeerRecovery bool `protobuf:"varint,26,opt,name=requires_peer_recovery,json=requiresPeerRecovery,proto3" json:"requires_peer_recovery,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
@@ -703,6 +709,13 @@ func (x *MemberState) GetWithdrawnSessionNumber() uint64 {
 	return 0
 }
 
+func (x *MemberState) GetRequiresPeerRecovery() bool {
+	if x != nil {
+		return x.RequiresPeerRecovery
+	}
+	return false
+}
+
 // Record is the object pairs/<site>.
 type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -815,8 +828,12 @@ type Announcement struct {
 	LinksOldFiles bool `protobuf:"varint,30,opt,name=links_old_files,json=linksOldFiles,proto3" json:"links_old_files,omitempty"`
 	// The member has the file restored-copy.
 	HasCopyMarker bool `protobuf:"varint,31,opt,name=has_copy_marker,json=hasCopyMarker,proto3" json:"has_copy_marker,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The release knows KIND_READ_FILE and requires_peer_recovery.
+	ServesFileReads bool `protobuf:"varint,32,opt,name=serves_file_reads,json=servesFileReads,proto3" json:"serves_file_reads,omitempty"`
+	// That of the MemberState. From a primary: the peer must upload the saves of its copy before a session replaces it.
+	RequiresPeerRecovery bool `protobuf:"varint,33,opt,name=requires_peer_recovery,json=requiresPeerRecovery,proto3" json:"requires_peer_recovery,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
@@ -978,6 +995,20 @@ func (x *Announcement) GetLinksOldFiles() bool {
 func (x *Announcement) GetHasCopyMarker() bool {
 	if x != nil {
 		return x.HasCopyMarker
+	}
+	return false
+}
+
+func (x *Announcement) GetServesFileReads() bool {
+	if x != nil {
+		return x.ServesFileReads
+	}
+	return false
+}
+
+func (x *Announcement) GetRequiresPeerRecovery() bool {
+	if x != nil {
+		return x.RequiresPeerRecovery
 	}
 	return false
 }
@@ -1324,7 +1355,7 @@ const file_pair_proto_rawDesc = "" +
 	"\x13last_served_session\x18\n" +
 	" \x01(\v2\x14.sitefs.pair.SessionR\x11lastServedSession\x12$\n" +
 	"\x0enext_record_id\x18\a \x01(\x04R\fnextRecordId\x12#\n" +
-	"\ris_continuous\x18\b \x01(\bR\fisContinuous\"\xf0\x03\n" +
+	"\ris_continuous\x18\b \x01(\bR\fisContinuous\"\xa6\x04\n" +
 	"\vMemberState\x12.\n" +
 	"\x13uses_alternate_slot\x18\x01 \x01(\bR\x11usesAlternateSlot\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\tR\x06diskId\x12%\n" +
@@ -1339,13 +1370,14 @@ const file_pair_proto_rawDesc = "" +
 	"\x0ealone_position\x18\x16 \x01(\x04R\ralonePosition\x12(\n" +
 	"\x10identity_file_id\x18\x17 \x01(\tR\x0eidentityFileId\x12,\n" +
 	"\x12withdrawn_claim_id\x18\x18 \x01(\x06R\x10withdrawnClaimId\x128\n" +
-	"\x18withdrawn_session_number\x18\x19 \x01(\x04R\x16withdrawnSessionNumber\"\xd6\x01\n" +
+	"\x18withdrawn_session_number\x18\x19 \x01(\x04R\x16withdrawnSessionNumber\x124\n" +
+	"\x16requires_peer_recovery\x18\x1a \x01(\bR\x14requiresPeerRecovery\"\xd6\x01\n" +
 	"\x06Record\x12/\n" +
 	"\ahistory\x18\x01 \x03(\v2\x15.sitefs.pair.TimelineR\ahistory\x12%\n" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x120\n" +
 	"\x14ended_session_number\x18\x04 \x01(\x04R\x12endedSessionNumber\x12,\n" +
-	"\x12is_claim_withdrawn\x18\x05 \x01(\bR\x10isClaimWithdrawn\"\xf9\x05\n" +
+	"\x12is_claim_withdrawn\x18\x05 \x01(\bR\x10isClaimWithdrawn\"\xdb\x06\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
@@ -1368,7 +1400,9 @@ const file_pair_proto_rawDesc = "" +
 	"\x16records_ended_sessions\x18\x10 \x01(\bR\x14recordsEndedSessions\x12(\n" +
 	"\x10stored_change_id\x18\x11 \x01(\x04R\x0estoredChangeId\x12&\n" +
 	"\x0flinks_old_files\x18\x1e \x01(\bR\rlinksOldFiles\x12&\n" +
-	"\x0fhas_copy_marker\x18\x1f \x01(\bR\rhasCopyMarker\"L\n" +
+	"\x0fhas_copy_marker\x18\x1f \x01(\bR\rhasCopyMarker\x12*\n" +
+	"\x11serves_file_reads\x18  \x01(\bR\x0fservesFileReads\x124\n" +
+	"\x16requires_peer_recovery\x18! \x01(\bR\x14requiresPeerRecovery\"L\n" +
 	"\tTimestamp\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12 \n" +
@@ -1384,14 +1418,14 @@ const file_pair_proto_rawDesc = "" +
 	"\tlast_hash\x18\x03 \x01(\fR\blastHash\">\n" +
 	"\vMergeResult\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\fR\x05error\x12\x19\n" +
-	"\bis_known\x18\x02 \x01(\bR\aisKnown\"\xdf\x05\n" +
+	"\bis_known\x18\x02 \x01(\bR\aisKnown\"\xf3\x05\n" +
 	"\x06Header\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sitefs.pair.Header.KindR\x04kind\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\x03R\x04size\"\xc7\x04\n" +
+	"\x04size\x18\x05 \x01(\x03R\x04size\"\xdb\x04\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_HEARTBEAT\x10\x01\x12\x11\n" +
@@ -1424,7 +1458,8 @@ const file_pair_proto_rawDesc = "" +
 	"\x12KIND_HASH_OLD_FILE\x10\x1e\x12\x16\n" +
 	"\x12KIND_LINK_OLD_FILE\x10\x1f\x12\x18\n" +
 	"\x14KIND_HASH_OLD_CHUNKS\x10 \x12\x17\n" +
-	"\x13KIND_COPY_OLD_CHUNK\x10!*=\n" +
+	"\x13KIND_COPY_OLD_CHUNK\x10!\x12\x12\n" +
+	"\x0eKIND_READ_FILE\x10\"*=\n" +
 	"\x06Health\x12\x12\n" +
 	"\x0eHEALTH_UNKNOWN\x10\x00\x12\x0f\n" +
 	"\vHEALTH_GOOD\x10\x01\x12\x0e\n" +
