@@ -44,6 +44,8 @@ type branch struct {
 	flushedChange dataChange
 	// flushedOverwriter is set while the draft contains an overwrite by that client.
 	flushedOverwriter *Client
+	// unreadEmptying is flushed from CloseBeforeOverwrite until an open of the data that is no overwrite.
+	unreadEmptying *record.Draft
 	// hasDelayedAppend is set while the draft contains a commit with isDelayedAppend.
 	hasDelayedAppend bool
 	// firstFlushTime is that of the oldest flush in the draft, and useTime that of the last write or flush.

@@ -8,7 +8,7 @@ import (
 
 // For open(O_TRUNC), Linux 6.18 empties the file through a cached handle, closes that, and only then overwrites the file.
 // `truncate -s 0` sends the first two requests too, so that close is as durable as any. But it makes only a draft, which
-// the overwrite replaces before another site sees it.
+// an overwrite by that device withdraws, unless it has been published or read.
 
 // EmptyingCloser is implemented by the handles of live files.
 type EmptyingCloser interface {
@@ -24,7 +24,38 @@ func (h *fileHandle) CloseBeforeOverwrite(ctx context.Context) error {
 		if h.session.commitWrites(ctx, commitAsDraft) != nil {
 			return h.saveOnOwnClose(ctx) // It meets the same error, and ends the save.
 		}
+		h.node.mu.Lock()
+		h.branch.unreadEmptying = h.branch.flushed
+		h.node.mu.Unlock()
 		return h.volume.sync(ctx)
+	})
+}
+
+// confirmClosedEmptying precedes an open that may read the data of n. The caller holds no lock.
+func (n *node) confirmClosedEmptying() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, b := range n.branches {
+		b.unreadEmptying = nil
+	}
+}
+
+// withdrawClosedEmptying follows an overwrite through h. The caller holds no lock.
+func (h *fileHandle) withdrawClosedEmptying(ctx context.Context) error {
+	isWithdrawable := func() bool {
+		h.node.mu.Lock()
+		defer h.node.mu.Unlock()
+		b := h.branch
+		return b != nil && b.unreadEmptying != nil && b.unreadEmptying == b.flushed && h.session.unfinished.writer == h && h.repeatsTruncation
+	}
+	if !isWithdrawable() {
+		return nil
+	}
+	return h.runExclusive(ctx, func() error {
+		if !isWithdrawable() {
+			return nil
+		}
+		return h.withdrawDraft(ctx, nil, func() { h.branch.unreadEmptying = nil })
 	})
 }
 

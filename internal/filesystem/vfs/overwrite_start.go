@@ -14,14 +14,17 @@ import (
 // a program that empties a file on purpose sends the same first two requests. So the flush makes a durable draft,
 // which the third request withdraws. For at most openfile.IdleInterval, the draft is neither published nor read.
 // If the client is known to send all three, the flush is skipped, so that a failure after it empties nothing.
+// Any other client may have meant its flush, so the timer repeats that unless a write follows.
 
 // overwriteStart is an overwrite, or a create after a delete, that no write has followed yet. It changes under both locks of its node.
 type overwriteStart struct {
 	handle *fileHandle
 	// isRepeated is set after a withdrawal. Linux also flushes before every other change of the size.
 	isRepeated bool
-	// isFlushSkipped is set once skipFlush has applied.
+	// isFlushSkipped is set once skipFlush or ExpectTruncation has applied.
 	isFlushSkipped bool
+	// isFlushOwed is set after the withdrawal of a flush that an application may have asked for.
+	isFlushOwed bool
 	// The other fields are set by the first flush. deleted is branch.deleted, with retained content.
 	deleted  *record.Draft
 	deadline time.Time
@@ -66,6 +69,57 @@ func (h *fileHandle) skipFlush() bool {
 		start.isFlushSkipped = true
 	}
 	return true
+}
+
+// TruncationExpecter is implemented by the handles of live files.
+type TruncationExpecter interface {
+	// ExpectTruncation precedes a Flush that may be a step of the client's open, although writes precede it. That flush is
+	// durable, but a Truncate to 0 that directly follows withdraws it.
+	ExpectTruncation(ctx context.Context) error
+}
+
+func (h *fileHandle) ExpectTruncation(ctx context.Context) error {
+	return h.runExclusive(ctx, func() error {
+		h.node.mu.Lock()
+		defer h.node.mu.Unlock()
+		if h.isDataStream() && h.session.isDirty() && h.session.hasEmptied {
+			h.node.endOverwriteStart()
+			h.node.overwriteStart = &overwriteStart{handle: h, isFlushSkipped: true}
+		}
+		return nil
+	})
+}
+
+// repeatWithdrawal follows the change of the size to 0 that has withdrawn the flush of withdrawn. It needs both locks.
+func (n *node) repeatWithdrawal(withdrawn *overwriteStart) {
+	isFlushOwed := withdrawn.isFlushOwed || !withdrawn.isRepeated && !withdrawn.isFlushSkipped
+	n.overwriteStart = &overwriteStart{handle: withdrawn.handle, isRepeated: true, isFlushOwed: isFlushOwed}
+	if isFlushOwed {
+		withdrawn.handle.branch.startTimer()
+	}
+}
+
+// isFlushOwed needs node.mu.
+func (b *branch) isFlushOwed() bool {
+	start := b.node.overwriteStart
+	return start != nil && start.isFlushOwed && start.ended == nil && start.handle.branch == b
+}
+
+// repeatOwedFlush restores a withdrawn flush that no write has followed for openfile.IdleInterval. It needs the operationLock.
+func (b *branch) repeatOwedFlush(ctx context.Context) error {
+	b.node.mu.Lock()
+	if !b.isFlushOwed() || b.volume.now().Sub(b.useTime).Abs() < openfile.IdleInterval {
+		b.node.mu.Unlock()
+		return nil
+	}
+	h := b.node.overwriteStart.handle
+	b.node.endOverwriteStart()
+	b.node.mu.Unlock()
+	h.recordFlushedOverwrite()
+	if err := h.flushWrites(ctx, b); err != nil {
+		return err
+	}
+	return b.volume.sync(ctx)
 }
 
 // endTruncatingOpens makes every later flush of the handle's session one that an application has asked for. It needs node.mu.
@@ -113,28 +167,35 @@ func (h *fileHandle) withdrawEmptyDraft(ctx context.Context, size int64) (withdr
 			}
 			return nil
 		}
-		err := h.volume.updateNode(file, func(t *transaction) error {
-			t.AllowOverflow()
-			b := start.handle.branch
-			if b.isNew {
-				t.beginRecreate(b, start.deleted)
-			}
-			t.onCommit(func() {
-				file.mu.Lock()
-				defer file.mu.Unlock()
-				start.handle.withdrawFlush()
-				file.endOverwriteStart()
-			})
-			t.removeDraft(b)
-			return nil
+		return start.handle.withdrawDraft(ctx, start.deleted, func() {
+			withdrawn = start
+			file.endOverwriteStart()
 		})
-		if err != nil {
-			return err
-		}
-		withdrawn = start
-		return h.volume.sync(ctx)
 	})
 	return withdrawn, err
+}
+
+// withdrawDraft durably removes the draft of the handle's branch, whose changes its session has too. deleted, which may
+// be nil, was branch.deleted before the flush. onWithdrawn runs under both locks. It needs the operationLock.
+func (h *fileHandle) withdrawDraft(ctx context.Context, deleted *record.Draft, onWithdrawn func()) error {
+	err := h.volume.updateNode(h.node, func(t *transaction) error {
+		t.AllowOverflow()
+		if h.branch.isNew {
+			t.beginRecreate(h.branch, deleted)
+		}
+		t.onCommit(func() {
+			h.node.mu.Lock()
+			defer h.node.mu.Unlock()
+			h.withdrawFlush()
+			onWithdrawn()
+		})
+		t.removeDraft(h.branch)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return h.volume.sync(ctx)
 }
 
 // withdrawFlush makes the emptying of the data through h unflushed again. It needs both locks.
@@ -157,6 +218,9 @@ func (h *fileHandle) withdrawFlush() {
 
 // attachAfterOverwriteStart is attach for a reader that must not get a draft which is about to be withdrawn.
 func (h *fileHandle) attachAfterOverwriteStart(ctx context.Context, s *selection) error {
+	if !s.options.Truncate {
+		h.node.confirmClosedEmptying()
+	}
 	s.mayAwaitOverwrite = true
 	err := h.attach(s)
 	if s.mayAwaitOverwrite = false; err != nil || s.overwriteStart == nil {

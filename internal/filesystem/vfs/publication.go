@@ -145,7 +145,7 @@ func (b *branch) flushLockFile(ctx context.Context) (err error) {
 	return err
 }
 
-// checkDraft is the timer of a branch with a draft, an unflushed lock file or a large unstored base.
+// checkDraft is the timer of a branch with a draft, an unflushed lock file, a withdrawn flush or a large unstored base.
 // It takes the operationLock itself.
 func (v *Volume) checkDraft(ctx context.Context, b *branch) (isDone bool) {
 	file := b.node
@@ -155,12 +155,12 @@ func (v *Volume) checkDraft(ctx context.Context, b *branch) (isDone bool) {
 		return false
 	}
 	defer file.operationLock.Release()
-	if err := errors.Join(b.flushLockFile(ctx), b.publishIfDue(ctx, openfile.TriggerTimer)); err != nil {
+	if err := errors.Join(b.flushLockFile(ctx), b.repeatOwedFlush(ctx), b.publishIfDue(ctx, openfile.TriggerTimer)); err != nil {
 		v.config.Logger.Warn("cannot make a version of a flushed file", "path", v.getNodePath(file), "error", err)
 	}
 	v.updateDirectoryHold(b)
 	file.mu.Lock()
-	isDone = !v.releaseStoredBase(b) && b.flushed == nil
+	isDone = !v.releaseStoredBase(b) && b.flushed == nil && !b.isFlushOwed()
 	b.hasTimer = !isDone
 	file.mu.Unlock()
 	file.updateLogs()

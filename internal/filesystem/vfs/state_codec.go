@@ -16,7 +16,7 @@ import (
 // each other field is recovered.
 
 // stateVersion must change with what this file or openfile.Stream.Visit visits. Handles of any other are not reclaimed.
-const stateVersion = 2
+const stateVersion = 3
 
 // fileState is a node's part of the state. Encoding needs both locks of the node. Decoding makes objects that no node or
 // volume has, that retain nothing, and whose handles have only a recoveryID and the visited fields.
@@ -71,7 +71,7 @@ func (f *fileState) visit(c *statecodec.Codec) {
 	statecodec.Slice(c, &f.handles, visitHandleReference)
 	statecodec.Pointer(c, &f.overwriteStart, func(start *overwriteStart, _ *statecodec.Codec) {
 		visitHandleReference(&start.handle, c)
-		c.Bool(&start.isRepeated, &start.isFlushSkipped)
+		c.Bool(&start.isRepeated, &start.isFlushSkipped, &start.isFlushOwed)
 	})
 	c.Bool(&f.hasZeroHeader, &f.hasJournalMagic)
 	statecodec.Slice(c, &f.branches, f.visitBranch)

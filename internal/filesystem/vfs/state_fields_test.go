@@ -21,7 +21,7 @@ var stateFields = map[string]statefields.Fields{
 		Reset: "lastVersion writerSpelling partialReaders hasRefusedRecreate",
 	},
 	"vfs.movedAsideState": {Recorded: "client directoryID name unchanged"},
-	"vfs.overwriteStart":  {Recorded: "handle isRepeated isFlushSkipped", Derived: "deleted deadline ended"},
+	"vfs.overwriteStart":  {Recorded: "handle isRepeated isFlushSkipped isFlushOwed", Derived: "deleted deadline ended"},
 	"vfs.Client":          {Recorded: "GUID User Address"},
 	"vfs.fileHandle": {
 		Recorded: "client openedKey stream session pinned joinedSaveID cacheKey canWrite hasWritten keepWriteTime followsAllWrites " +
@@ -39,8 +39,9 @@ var stateFields = map[string]statefields.Fields{
 		Recorded: "streams base isNew metadata deferredMetadata header isOvertaken flushed deleted recoveryID plannedSaveID plannedSessionID " +
 			"flushedBy flushedChange flushedOverwriter hasDelayedAppend firstFlushTime useTime",
 		Derived: "volume node referenceCount hasTimer",
-		// These only delay a version or spare a sync. A new draftSeries can only add a conflict copy.
-		Reset: "publications isSynced draftSeries",
+		// These only delay a version or spare a sync. A new draftSeries can only add a conflict copy, and without unreadEmptying
+		// a close stands.
+		Reset: "publications isSynced draftSeries unreadEmptying",
 	},
 	"vfs.dataChange":       {Recorded: "written isAppend isClosed"},
 	"vfs.exclusion":        {Recorded: "holder offset length isShareMode useTime guarded isFlushed", Derived: "isUnclaimed"},

@@ -223,7 +223,7 @@ func (h *fileHandle) Truncate(ctx context.Context, size int64) error {
 		h.node.mu.Lock()
 		defer h.node.mu.Unlock()
 		if withdrawn != nil && size == 0 && !withdrawn.handle.isClosed {
-			h.node.overwriteStart = &overwriteStart{handle: withdrawn.handle, isRepeated: true}
+			h.node.repeatWithdrawal(withdrawn)
 		}
 		return h.resizeStream(size)
 	})
@@ -246,7 +246,7 @@ func (h *fileHandle) overwriteStream(ctx context.Context) error {
 	if h.getStream() != "" {
 		return h.Truncate(ctx, 0)
 	}
-	return h.modify(newResize(0), func(s *session) error {
+	err := h.modify(newResize(0), func(s *session) error {
 		h.node.mu.Lock()
 		defer h.node.mu.Unlock()
 		for _, writer := range s.writers {
@@ -258,4 +258,8 @@ func (h *fileHandle) overwriteStream(ctx context.Context) error {
 		h.continueEmptying()
 		return h.resizeStream(0)
 	})
+	if err != nil {
+		return err
+	}
+	return h.withdrawClosedEmptying(ctx)
 }

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -262,7 +263,7 @@ func (s *Server) admitChange(o *open, kind changeKind) error {
 	isEmptying, access := kind == changeToEmpty, accessOther
 	if isEmptying {
 		access = accessEmptying
-		o.skipFlushOfLostWrites() // Any later FLUSH is the application's.
+		o.takeFlushOfLostWrites() // Any later FLUSH is the application's.
 	}
 	if err := s.admitUnleasedAccess(o, access); err != nil || o.guard == nil {
 		return err
@@ -291,9 +292,17 @@ func (s *Server) admitFlush(o *open) error {
 	return s.admitChange(o, changeOfBytes)
 }
 
-// skipFlushOfLostWrites reports whether a FLUSH through o would save only the cached writes of an earlier handle. For
-// open(O_TRUNC), Linux overwrites the file, writes its cache back, flushes, and then sets the size to 0.
-func (o *open) skipFlushOfLostWrites() bool {
+// announceFlushOfLostWrites precedes a FLUSH through o. For open(O_TRUNC), Linux before 6.18 overwrites the file, writes its
+// cache back, flushes, and then sets the size to 0. From 6.18 on, the first FLUSH is the application's.
+func (o *open) announceFlushOfLostWrites(ctx context.Context) error {
+	if file, isFile := o.handle.(vfs.TruncationExpecter); o.takeFlushOfLostWrites() && isFile {
+		return file.ExpectTruncation(ctx)
+	}
+	return nil
+}
+
+// takeFlushOfLostWrites reports, once, whether a FLUSH through o may save only the cached writes of an earlier handle.
+func (o *open) takeFlushOfLostWrites() bool {
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
 	isFirstFlush, hasWritten := false, false

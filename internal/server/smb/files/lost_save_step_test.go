@@ -111,9 +111,9 @@ func TestDeleteIsUndoneOnlyIfItsCreateWasRefused(t *testing.T) {
 
 // Linux 6.18 empties the file through a cached handle before it overwrites it.
 func TestEmptyingBeforeOverwriteIsNotPublished(t *testing.T) {
-	for _, ending := range []string{"close", "disconnect", "no overwrite"} {
+	for _, ending := range []string{"close", "disconnect", "no overwrite", "read and disconnect"} {
 		t.Run(ending, func(t *testing.T) {
-			runWithReports(t, func(t *testing.T, alice, _, remote *testClient, listReports func() []record.Report_Kind) {
+			runWithReports(t, func(t *testing.T, alice, bob, remote *testClient, listReports func() []record.Report_Kind) {
 				alice.connectAsLinux()
 				cached := alice.open("plan.dwg", forEditing.withLease(1))
 				cached.flush()
@@ -123,14 +123,23 @@ func TestEmptyingBeforeOverwriteIsNotPublished(t *testing.T) {
 					remote.requireContent("plan.dwg", "")
 					require.Empty(t, listReports())
 					return
+				} else if ending == "read and disconnect" {
+					bob.requireContent("plan.dwg", "")
 				}
 				file := alice.open("plan.dwg", forOverwriting.withLease(1))
 				file.flush()
 				file.setSize(0)
 				time.Sleep(10 * time.Second)
-				if remote.requireContent("plan.dwg", "v1"); ending == "disconnect" {
+				if remote.requireContent("plan.dwg", "v1"); ending == "read and disconnect" {
 					alice.session.End(EndConnectionLost)
 					require.Equal(t, []record.Report_Kind{record.Report_KIND_POSSIBLY_OVERWRITTEN}, listReports())
+					bob.requireContent("plan.dwg", "")
+					return
+				}
+				if bob.requireContent("plan.dwg", "v1"); ending == "disconnect" {
+					alice.session.End(EndConnectionLost)
+					require.Empty(t, listReports())
+					remote.requireFiles("plan.dwg", "v1")
 					return
 				}
 				file.write("v2")

@@ -267,8 +267,11 @@ func (s *Server) executeFlush(request *Request, o *open) wire.Status {
 	}
 	o.mayHaveUnsentPages.Store(false) // The kernel has waited for every earlier writeback.
 	// Directory operations are durable when they are acknowledged.
-	if !o.isDirectory && !o.skipFlushOfLostWrites() {
+	if !o.isDirectory {
 		request.Exchange.PrepareToBlock()
+		if err := o.announceFlushOfLostWrites(request.Context); err != nil {
+			return s.convertError(err)
+		}
 		if status := s.flushData(request.Context, o); status != wire.StatusSuccess {
 			return status
 		}
