@@ -10,3 +10,4 @@
 - **Tests:** `TestLockingReaderSeesOnlyUpdatesOfLockingWriter`, `TestLockingReaderKeepsVersionAcrossOverwrite`, and `test/regression/run.py clients-19`.
 - **Costs and limits:** A whole save in place by a client that locks is a database's update to the gateway, and a reader with a lasting lock sees it.
 - **Still open:** `test/regression/open_files/locking_reader_mixes_locked_save_in_place.py` shows that limit, as an expected failure.
+- **Later fix:** That script now passes, since [a sequential read ends in its version](../superseded-reads.md). That page has the cost, and what remains.

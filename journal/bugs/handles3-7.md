@@ -5,3 +5,4 @@
 - **Cause:** Linux gives one handle to both an earlier and a later reader, so it either misses that save or moves to it. A mount with leases moves too.
 - **Why the fix stays:** without it, that computer silently lost its own edits.
 - **Test:** `linux_client/nolease_reader_mixes_versions.py`, an expected failure.
+- **Later fix:** That script now passes, since [a sequential read ends in its version](../superseded-reads.md). That page has the cost, and what remains.

@@ -7,3 +7,4 @@
 - **Cost:** A reader that locks each part can mix an unlocked save in place by an editor that read through its handle, as at df049876. A writer whose reads all come from its client's cache is still missed.
 - **Test:** `test/regression/run.py saves9-4` and `TestLockingReaderSeesEachUpdateAfterARead`.
 - **Expected failure:** `open_files/reader_that_locks_each_part_mixes_unlocked_save.py` shows what remains.
+- **Later fix:** That script now passes, since [a sequential read ends in its version](../superseded-reads.md). That page has the cost, and what remains.

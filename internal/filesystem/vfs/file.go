@@ -78,6 +78,7 @@ type fileHandle struct {
 	reads       readProgress
 	partialRead partialReadState
 	appended    appendedData
+	pass        readPass
 }
 
 // newFileHandle opens file at target, or a new node if file is nil. The caller has locked the directory.
@@ -274,6 +275,7 @@ func (h *fileHandle) finish(ctx context.Context, save func(context.Context) erro
 	hasWritten := h.hasWritten || h.cacheWriter != nil
 	h.isClosed = true
 	h.reader.Close()
+	h.releaseSupersededRead()
 	defer v.config.Cache.Release(h.appended.version.GetContent())
 	if lostErr := h.checkEpoch(); lostErr != nil && h.session.isDirty() {
 		save = func(ctx context.Context) error { return errors.Join(lostErr, h.saveOnAbort(ctx)) }

@@ -121,6 +121,7 @@ func (h *fileHandle) gatherFacts() handleFacts {
 	}
 	if s := h.session; s != nil {
 		facts.isLost = facts.isLost || h.node.record.state.outdatedCount > 0 || s.state.IsIncomplete() || s.isDirty() && s.isLogOutdated
+		facts.isLost = facts.isLost || h.pass.superseded != nil
 	} else {
 		facts.pinned, facts.joinedSaveID = h.getRecordedData(), h.joinedSaveID
 	}

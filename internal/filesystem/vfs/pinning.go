@@ -172,6 +172,7 @@ func (h *fileHandle) followUpdates() {
 	if s == nil {
 		return
 	}
+	h.releaseLockedUpdate()
 	mayWrite := func(other *fileHandle) bool { return other.session == s && (other.canWrite || other.hasWritten) }
 	if s.state.HasDroppedUpdate() && !slices.ContainsFunc(slices.Concat(h.node.handles, h.node.closingHandles), mayWrite) {
 		h.branch.restartSessions(func(other *session) bool { return other == s }, func() {})

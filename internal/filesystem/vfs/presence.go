@@ -182,8 +182,13 @@ func (h *fileHandle) MayHaveLoaded() bool {
 		if err != nil || !namespace.IsLive(shown.Version) {
 			return err
 		}
-		found, err := h.volume.findRecord(view, h.node.getKey(view), h.client, h.volume.newSnapshot(&record.NameState{}, shown))
-		mayHaveLoaded = found.state != conflict.RecordNone
+		key := h.node.getKey(view)
+		found, err := h.volume.findRecord(view, key, h.client, h.volume.newSnapshot(&record.NameState{}, shown))
+		if mayHaveLoaded = found.state != conflict.RecordNone; mayHaveLoaded || err != nil {
+			return err
+		}
+		former, err := h.volume.findDocumentRecord(view, key, h.client, shown.Version)
+		mayHaveLoaded = former != nil
 		return err
 	})
 	return mayHaveLoaded || err != nil

@@ -32,8 +32,16 @@ func (h *fileHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (c
 	if h.getStream() == "" {
 		readCtx = cache.WithReader(ctx, h.reader)
 	}
+	if count, isAnswered, err := h.readSupersededVersion(readCtx, buffer, min(offset, MaxFileSize)); isAnswered {
+		return count, err
+	}
 	if count, err = h.readAndObserve(readCtx, buffer, min(offset, MaxFileSize)); err != nil {
 		return 0, err
+	}
+	if ctx.Value(internalReadKey{}) == nil {
+		h.node.mu.Lock()
+		h.recordPassRead(offset, offset+int64(count))
+		h.node.mu.Unlock()
 	}
 	if offset == 0 {
 		h.recordJournalMagic(buffer[:count])

@@ -27,7 +27,7 @@ var stateFields = map[string]statefields.Fields{
 		Recorded: "client openedKey stream session pinned joinedSaveID cacheKey canWrite hasWritten keepWriteTime followsAllWrites " +
 			"repeatsTruncation hasLocked hasOwnChanges cacheWriter recoveryID reads",
 		Derived:  "volume node reader openTime mayRead pattern opened branch isClosed hasAdvancedCache record appended",
-		Refusing: "isInvalidated lostWriteErr",
+		Refusing: "isInvalidated lostWriteErr pass", // pass refuses while a session has a superseded read.
 		// The file server records wasCreated. The others serve the open or its first reads.
 		Reset: "wasCreated isExchangedRemoteFile spelling beforeRename partialRead",
 	},

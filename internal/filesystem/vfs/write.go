@@ -108,6 +108,7 @@ func (h *fileHandle) beginChange(c change) (writeTime time.Time) {
 		delete(s.stream.loadedRevisions, h.client.getWriter())
 		s.stream.performEffects(s.state.Load(revision))
 	}
+	h.supersedeReadPasses(c)
 	if !s.isDirty() && !h.hasClientLocked() {
 		h.pinOtherReaders(!c.isResize && c.End > s.state.Size())
 	}
