@@ -62,8 +62,4 @@ func TestStalePatchWithAHeaderInOneOfficeMakesACopy(t *testing.T) {
 
 func TestOldPathTakesNoNewFile(t *testing.T) { runOpenScenarios(t, "old_path_create") }
 
-func TestRenameOfAMergedDirectoryTakesNoOtherFile(t *testing.T) {
-	runOpenScenarios(t, "merged_directory_rename")
-}
-
 func TestOpenNewFileHidesNoRemoteSave(t *testing.T) { runOpenScenarios(t, "open_new_file") }

@@ -13,32 +13,10 @@ import (
 
 // The tests in this file are expected failures about directories and order, like those of open_bugs_test.go.
 
-// runOpenScript runs script with $trigger replaced by trigger, or by control in the control case. prepare may be nil.
+// runOpenScript is runRegressionScript for an expected failure.
 func runOpenScript(t *testing.T, prepare func(*cluster), script, trigger, control string) {
-	if selectOpenBugCase(t) {
-		trigger = control
-	}
-	synctest.Test(t, func(t *testing.T) {
-		c := startCluster(t, false)
-		if prepare != nil {
-			prepare(c)
-		}
-		for line := range strings.Lines(strings.ReplaceAll(script, "$trigger", trigger)) {
-			c.runLine(scriptLine{"inline script", strings.TrimSpace(line)})
-		}
-	})
-}
-
-func TestCopyByAnOldPathKeepsTheArchivedOpenFile(t *testing.T) {
-	runOpenScript(t, nil, `repeat 1 A mkdir P; share P/f v1; B open h P/f read; A rename P Q; sync
-		repeat 1 $trigger; B write P/f template; B close h
-		contents => template, v1`, "B open-metadata d P; B close d", "B mkdir P")
-}
-
-func TestMovedDirectorySurvivesADeleteByALostGateway(t *testing.T) {
-	runOpenScript(t, nil, `repeat 1 A mkdir p; share p/f v1; A partition; A rename p kept; B delete-tree p; wait 10s
-		repeat 1 B $trigger; A heal; sync; wait 10s
-		tree => kept/f=v1`, "lose-disk", "crash")
+	selectOpenBugCase(t)
+	runRegressionScript(t, prepare, script, trigger, control)
 }
 
 func TestRenameOfAMergedDirectoryTakesOnlyItsOwnFiles(t *testing.T) {
@@ -130,12 +108,6 @@ func TestDirectoryWithOtherRightsDoesNotWaitForTheHistoryOfAReplacedFile(t *test
 		A read p/f => b`, "p restricted", "p")
 }
 
-func TestMoveInASnapshotRestoresNoDeleteThatItsSiteHadSeen(t *testing.T) {
-	runOpenScript(t, nil, `repeat 1 A mkdir p; share p/f v1; share p/earlier v1; B delete p/earlier; sync; wait 1m
-		repeat 1 B partition; A rename p kept; B delete-tree p; wait 5s; $trigger; wait 2m; B heal; sync; wait 10s
-		tree => kept/f=v1`, "A trim-feed", "wait 1s")
-}
-
 func TestTemporaryFileThatIsRenamedBeforeItsRaceArrivesGetsNoCopy(t *testing.T) {
 	runOpenScript(t, nil, `repeat 1 B partition; A write data.tmp own; A open-metadata h data.tmp; wait 10s; B write data.tmp other; $trigger; B heal; wait 20s
 		repeat 1 A rename-handle h first; A close h; B rename data.tmp second; A heal
@@ -148,11 +120,4 @@ func TestThousandsOfRenumberedFilesAppearWithin30Seconds(t *testing.T) {
 		fileCount = 100
 	}
 	checkRenumberingFreshness(t, fileCount)
-}
-
-func TestLateRemovalOfASwappedDirectoryRestoresNoFile(t *testing.T) {
-	runOpenScript(t, nil, `repeat 1 A mkdir p; share p/f v1; A partition; wait 10s; B delete-tree p; wait 10s; A latency 500ms
-		repeat 1 A mkdir new; A write new/f v2; A rename p old; A rename new p; A delete-tree old; $trigger; wait 20s; A heal; wait 40s
-		repeat 1 B heal; sync; wait 10s
-		tree => p/f=v2`, "wait 1s", "B partition")
 }

@@ -30,7 +30,7 @@ func (a applier) linkAdoption(adoption *record.Entry, hasRecord bool) {
 		key := NewKey(adoption.DirectoryId, version.Name)
 		old := a.GetEntry(key)
 		if old == nil && a.GetSubdirectoryID(key) == 0 {
-			a.reviveDirectory(key.DirectoryID)
+			a.reviveDirectory(key.DirectoryID, "")
 			entry := replaceVersion(adoption, version, a.sequence)
 			a.PutEntry(key, entry)
 			for _, id := range version.Metadata.GetRestoredDocumentIds() { // They are absent below format version 5.

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"sitefs/internal/filesystem/merge"
@@ -24,6 +25,7 @@ func CopyDirectory(directory *record.Directory) *record.Directory {
 		Id: directory.Id, ParentId: directory.ParentId, Name: directory.Name, Metadata: directory.Metadata,
 		IsRemoved: directory.IsRemoved, LastMoveId: directory.LastMoveId, Streams: directory.Streams, Site: directory.Site,
 		RemovalTime: directory.RemovalTime, RemovedBy: directory.RemovedBy, MoveTime: directory.MoveTime,
+		PreviousMoveId: directory.PreviousMoveId, MoveSeenSequence: directory.MoveSeenSequence, IsRemovedByMover: directory.IsRemovedByMover,
 	}
 }
 
@@ -49,13 +51,8 @@ func (a applier) applyDirectoryOperation(operation *record.DirectoryOperation) {
 			a.moveDirectory(directory, operation)
 		}
 	case record.DirectoryOperation_KIND_REMOVE:
-		if directory.Id != RootID && a.AddOperationID(operation.OperationId) && !directory.IsRemoved && !a.HasChildren(directory.Id) {
-			directory.IsRemoved, directory.RemovalTime, directory.RemovedBy = true, operation.Time, operation.User
-			a.PutDirectory(directory)
-			a.reportRemovedStreams(directory, operation.Streams, operation.Time)
-			if operation.PreviousMoveId != directory.LastMoveId && directory.Site != a.site {
-				a.reportRemovedMove(directory, operation.Time)
-			}
+		if directory.Id != RootID && a.AddOperationID(operation.OperationId) {
+			a.removeDirectory(directory, operation)
 		}
 	case record.DirectoryOperation_KIND_SET_METADATA:
 		a.reportRacingStreams(directory, operation)
@@ -70,6 +67,23 @@ func (a applier) applyDirectoryOperation(operation *record.DirectoryOperation) {
 		}
 		a.PutDirectory(directory)
 		a.restrictUnseenChildren(directory, previous)
+	}
+}
+
+func (a applier) removeDirectory(directory *record.Directory, operation *record.DirectoryOperation) {
+	isByMover := directory.LastMoveId != 0 && operation.PreviousMoveId == directory.LastMoveId && directory.Site == a.site
+	if isByMover && a.GetFormatVersion() >= FormatVersion5 {
+		directory.IsRemovedByMover = true
+		a.PutDirectory(CopyDirectory(directory))
+	}
+	if directory.IsRemoved || a.HasChildren(directory.Id) {
+		return
+	}
+	directory.IsRemoved, directory.RemovalTime, directory.RemovedBy = true, operation.Time, operation.User
+	a.PutDirectory(directory)
+	a.reportRemovedStreams(directory, operation.Streams, operation.Time)
+	if operation.PreviousMoveId != directory.LastMoveId && directory.Site != a.site {
+		a.reportRemovedMove(directory)
 	}
 }
 
@@ -89,7 +103,7 @@ func (a applier) makeDirectory(operation *record.DirectoryOperation) {
 	a.linkDirectory(&record.Directory{
 		Id: operation.DirectoryId, ParentId: operation.ParentId, Name: name,
 		Metadata: a.restrictNewDirectory(operation), Streams: operation.Streams, Site: a.site,
-	})
+	}, a.site)
 }
 
 // selectSpelling returns name, or from format version 3 its variant if a directory with a distinct name has its folded form.
@@ -146,32 +160,43 @@ func (a applier) moveDirectory(directory *record.Directory, operation *record.Di
 		directory.MoveTime = location.EndTime
 	}
 	directory.ParentId, directory.Name, directory.LastMoveId, directory.Site = operation.ParentId, operation.Name, operation.OperationId, a.site
+	if a.GetFormatVersion() >= FormatVersion5 {
+		directory.PreviousMoveId, directory.MoveSeenSequence, directory.IsRemovedByMover = operation.PreviousMoveId, operation.SeenSequence, operation.PrecedesRemoval
+	}
 	if directory.IsRemoved {
 		a.PutDirectory(directory) // A later save inside brings it back under the new name.
-		a.reportRemovedMove(directory, operation.Time)
+		a.reportRemovedMove(directory)
 		return
 	}
-	a.linkDirectory(directory)
+	a.linkDirectory(directory, a.site)
 }
 
-// reportRemovedMove reports that the removal of directory has raced its last move. The removing gateway replaces the report when
-// it undoes the removal, which a lost one cannot. Under a temporary name, the moving site is deleting the directory too.
-func (a applier) reportRemovedMove(directory *record.Directory, reportTime int64) {
-	if a.GetFormatVersion() < FormatVersion5 || directory.LastMoveId == 0 || IsTemporaryDirectory(a.GetDirectory(directory.ParentId).GetName(), directory.Name) {
+// RemovedMoveDetail is the detail of the report that a directory's removal has raced its last move. The gateway that undoes the
+// removal replaces that report.
+const RemovedMoveDetail = "directory was deleted while another site moved it here; if it does not come back, `sitefs restore` has its files"
+
+// reportRemovedMove reports that race, with the user and time of the removal. Under a temporary name, the moving site is deleting
+// the directory too.
+func (a applier) reportRemovedMove(directory *record.Directory) {
+	isDeletedByMover := directory.IsRemovedByMover || IsTemporaryDirectory(a.GetDirectory(directory.ParentId).GetName(), directory.Name)
+	if a.GetFormatVersion() < FormatVersion5 || directory.LastMoveId == 0 || isDeletedByMover {
 		return
 	}
 	a.PutReport(directory.LastMoveId, &record.Report{
-		Id: directory.LastMoveId, Kind: record.Report_KIND_VOID_MOVE, Site: a.site, User: directory.RemovedBy, Time: reportTime,
-		DirectoryId: directory.ParentId, Name: directory.Name,
-		Detail: "directory was deleted while another site moved it here; if it does not come back, `sitefs restore` has its files",
+		Id: directory.LastMoveId, Kind: record.Report_KIND_VOID_MOVE, Site: a.site, User: directory.RemovedBy, Time: directory.RemovalTime,
+		DirectoryId: directory.ParentId, Name: directory.Name, Detail: RemovedMoveDetail,
 	})
 }
 
-// linkDirectory stores a live directory, under a conflict name if its name is taken.
-func (a applier) linkDirectory(directory *record.Directory) {
-	a.reviveDirectory(directory.ParentId)
+// linkDirectory stores a live directory for a change of site, under a conflict name if its name is taken.
+func (a applier) linkDirectory(directory *record.Directory, site string) {
+	nameSite := directory.Site
+	if a.GetFormatVersion() >= FormatVersion5 {
+		nameSite = cmp.Or(site, nameSite)
+	}
+	a.reviveDirectory(directory.ParentId, site)
 	if !a.isNameFree(directory, directory.Name) {
-		directory.Name = a.findConflictName(directory)
+		directory.Name = a.findConflictName(directory, nameSite)
 	}
 	a.PutDirectory(directory)
 }
@@ -184,19 +209,19 @@ func (a applier) isNameFree(directory *record.Directory, name string) bool {
 	return !IsLive(a.GetEntry(key).GetVersion())
 }
 
-func (a applier) findConflictName(directory *record.Directory) string {
+func (a applier) findConflictName(directory *record.Directory, site string) string {
 	for number := 1; ; number++ {
 		// A name at the length limit can be its own conflict name.
-		name := ConflictDirectoryName(directory.Name, directory.Site, number)
+		name := ConflictDirectoryName(directory.Name, site, number)
 		if FoldName(name) != FoldName(directory.Name) && a.isNameFree(directory, name) {
 			return name
 		}
 	}
 }
 
-// reviveDirectory makes a directory and its ancestors live. An unknown ID, which no correct gateway
+// reviveDirectory makes a directory and its ancestors live for a change of site. An unknown ID, which no correct gateway
 // sends, appears in the root rather than hiding a file.
-func (a applier) reviveDirectory(id uint64) {
+func (a applier) reviveDirectory(id uint64, site string) {
 	if a.IsDirectoryLive(id) {
 		return
 	}
@@ -204,11 +229,11 @@ func (a applier) reviveDirectory(id uint64) {
 	case directory == nil:
 		a.linkDirectory(&record.Directory{
 			Id: id, ParentId: RootID, Name: fmt.Sprintf("recovered %016x", id), Metadata: &record.Metadata{FileId: id}, Site: a.site,
-		})
+		}, site)
 	case directory.IsRemoved:
 		directory = CopyDirectory(directory)
 		directory.IsRemoved, directory.RemovalTime, directory.RemovedBy = false, 0, ""
-		a.linkDirectory(directory)
+		a.linkDirectory(directory, site)
 	}
 }
 
@@ -217,7 +242,7 @@ func (a applier) displaceDirectory(key Key) {
 	if id := a.GetSubdirectoryID(key); id != 0 {
 		if directory := a.GetDirectory(id); directory != nil {
 			directory = CopyDirectory(directory)
-			directory.Name = a.findConflictName(directory)
+			directory.Name = a.findConflictName(directory, directory.Site)
 			a.PutDirectory(directory)
 		}
 	}

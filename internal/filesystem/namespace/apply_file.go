@@ -71,7 +71,7 @@ func (a applier) installOutcome(key Key, outcome *record.Entry) (successorNames 
 		entry.Sequence = 0
 	}
 	if IsLive(entry.Version) && !IsLive(old.GetVersion()) {
-		a.reviveDirectory(key.DirectoryID)
+		a.reviveDirectory(key.DirectoryID, entry.Version.Site)
 		a.displaceDirectory(key)
 	}
 	a.PutEntry(key, entry)

@@ -33,6 +33,9 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	if err == nil {
 		err = t.protectReplacedPath(save)
 	}
+	if err == nil {
+		err = t.protectContestedOpen(&check)
+	}
 	var markedSaveID uint64
 	if err == nil {
 		markedSaveID, err = t.protectRemoved(save)

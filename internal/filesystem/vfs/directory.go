@@ -174,7 +174,7 @@ func (h *directoryHandle) Rename(ctx context.Context, newPath string, _ bool) er
 		if !isOwnName && (target.shown.IsLive() || v.findFile(target.key).reservesName()) {
 			return ErrExists
 		}
-		if err := t.refuseMergedDirectory(h.client, directory, target.key.DirectoryID); err != nil {
+		if err := t.refuseMergedDirectory(h.client, directory); err != nil {
 			return err
 		}
 		t.removeAlias(target.key)

@@ -185,6 +185,7 @@ func (v *Volume) scheduleDirectoryChecks(events []replica.Event) {
 				v.checkBackupArrival(event, isInKeptTree)
 			}
 		case replica.EventDirectory, replica.EventRemovedMove:
+			v.scheduleMoveCheck(event)
 			if event.Directory != nil && (event.OldDirectory == nil || event.OldDirectory.LastMoveId != event.Directory.LastMoveId) {
 				v.restoreAfterVoidSwap(event.OldDirectory)
 				v.scheduleDirectoryCheck(event)
@@ -238,6 +239,8 @@ func (v *Volume) scheduleAllDirectoryChecks(ctx context.Context) error {
 				directory, _ := view.GetRemovedDirectory(binary.BigEndian.Uint64(key[1:]))
 				if change.GetIsRemoved() && (!directory.IsRemoved || directory.LastMoveId != change.LastMoveId) {
 					v.directoryChecks.add(binary.BigEndian.Uint64(key[1:]))
+				} else if !change.GetIsRemoved() && mayNeedMoveCheck(view, directory.GetId()) {
+					v.moveChecks.add(directory.GetId())
 				}
 				return true
 			})
@@ -261,9 +264,15 @@ func (v *Volume) checkRemovedDirectory(ctx context.Context, directoryID uint64) 
 	var change *record.DirectoryChange
 	var directory *record.Directory
 	var isTemporary, hasSuccessor bool
+	var moverPosition uint64
 	err := v.read(func(view *replica.View) (err error) {
 		if change, err = getDirectoryChange(view, directoryID); !change.GetIsRemoved() {
 			return err
+		}
+		if moverPosition = change.MoverPosition; moverPosition == 0 { // A snapshot or a crash has lost the event.
+			if moverPosition, err = view.FindMoverPosition(directoryID, change.LastMoveId); err != nil {
+				return err
+			}
 		}
 		directory, err = view.GetRemovedDirectory(directoryID)
 		isTemporary = isTemporaryDirectoryName(view, getRequestedKey(directory))
@@ -280,7 +289,7 @@ func (v *Volume) checkRemovedDirectory(ctx context.Context, directoryID uint64) 
 		if v.config.IsFeedCurrent != nil && !v.config.IsFeedCurrent() { // A later batch may have that site's removal.
 			return false
 		}
-		if err = v.restoreDeletedTree(decodeClient(change.Client), directoryID, change.Time-int64(maxReplacementDelay), change.MoverPosition); err == nil {
+		if err = v.restoreDeletedTree(decodeClient(change.Client), directoryID, change.Time-int64(maxReplacementDelay), moverPosition); err == nil {
 			v.forgetDirectoryChange(directoryID)
 		}
 	case directory.IsRemoved:
@@ -541,6 +550,11 @@ func (v *Volume) restoreAfterVoidSwap(before *record.Directory) {
 
 // visitDeletedFiles calls visit, with no lock held, for each file in directoryID that client has deleted since startTime.
 func (v *Volume) visitDeletedFiles(client Client, directoryID uint64, startTime int64, visit func(key namespace.Key, tombstone replica.Node) error) error {
+	return v.visitDeletesIf(directoryID, startTime, func(tombstone *record.Version) bool { return v.isOwnRemoval(tombstone, client) }, visit)
+}
+
+// visitDeletesIf is visitDeletedFiles for the tombstones that isSelected accepts.
+func (v *Volume) visitDeletesIf(directoryID uint64, startTime int64, isSelected func(*record.Version) bool, visit func(key namespace.Key, tombstone replica.Node) error) error {
 	for afterName, isFirstPage := "", true; isFirstPage || afterName != ""; isFirstPage = false {
 		var deleted []replica.Node
 		err := v.read(func(view *replica.View) (err error) {
@@ -548,7 +562,7 @@ func (v *Volume) visitDeletedFiles(client Client, directoryID uint64, startTime 
 			return err
 		})
 		for _, node := range deleted {
-			if err == nil && v.isOwnRemoval(node.Version, client) && !node.Version.IsRenamed && node.Version.SaveTime >= startTime {
+			if err == nil && isSelected(node.Version) && !node.Version.IsRenamed && node.Version.SaveTime >= startTime {
 				err = visit(namespace.NewKey(directoryID, node.Version.Name), node)
 			}
 		}
@@ -590,21 +604,31 @@ func (v *Volume) listFormerChildIDs(directoryID uint64, startTime int64) (childI
 	return childIDs, err
 }
 
+// reportRestoredTree reports the restore of what user has deleted beneath directoryID, unless isReported is set, and sets that.
+func (t *transaction) reportRestoredTree(user string, directoryID uint64, isReported *bool) error {
+	directory, err := t.GetRemovedDirectory(directoryID)
+	if err == nil && !*isReported {
+		t.onCommit(func() { *isReported = true })
+		t.Report(&record.Report{
+			Id: directory.LastMoveId, Kind: record.Report_KIND_VOID_MOVE, User: user, DirectoryId: directory.ParentId, Name: directory.Name,
+			Detail: "directory was deleted while another site moved it, so it has come back under this name with what was deleted in it",
+		})
+	}
+	return err
+}
+
+// restoreReplaced saves the file again that tombstone, which key shows, has deleted.
+func (t *transaction) restoreReplaced(key namespace.Key, tombstone *record.Version) error {
+	restored := namespace.CopyVersion(tombstone.Replaced)
+	restored.Author, restored.DataId, restored.SaveId, restored.SaveTime = namespace.GetAuthor(restored), namespace.GetDataID(restored), 0, 0
+	return t.saveRestoredFile(key, restored)
+}
+
 // restoreDeletedTree undoes the deletes beneath directoryID that client has made since startTime, except those that the
 // feed had at moverPosition: the site that has moved the directory had seen these.
 func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime int64, moverPosition uint64) error {
 	isReported := false
-	report := func(t *transaction) error {
-		directory, err := t.GetRemovedDirectory(directoryID)
-		if err == nil && !isReported {
-			t.onCommit(func() { isReported = true })
-			t.Report(&record.Report{
-				Id: directory.LastMoveId, Kind: record.Report_KIND_VOID_MOVE, User: client.User, DirectoryId: directory.ParentId, Name: directory.Name,
-				Detail: "directory was deleted while another site moved it, so it has come back under this name with what was deleted in it",
-			})
-		}
-		return err
-	}
+	report := func(t *transaction) error { return t.reportRestoredTree(client.User, directoryID, &isReported) }
 	_, areFilesRestored := v.restoredTreeIDs.LoadAndDelete(directoryID)
 	restoreFile := func(key namespace.Key, tombstone replica.Node) error {
 		return v.update(func(t *transaction) error {
@@ -618,9 +642,7 @@ func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime
 			if err != nil || wasSeen || wasNeverStored || t.IsRemovedByMover(key.DirectoryID, directoryID, moverPosition) {
 				return err
 			}
-			restored := namespace.CopyVersion(shown.Version.Replaced)
-			restored.Author, restored.DataId, restored.SaveId, restored.SaveTime = namespace.GetAuthor(restored), namespace.GetDataID(restored), 0, 0
-			return errors.Join(t.restoreDeleted(&record.Draft{DirectoryId: key.DirectoryID, Version: restored}), report(t))
+			return errors.Join(t.restoreReplaced(key, shown.Version), report(t))
 		})
 	}
 	var restoreDirectory func(id uint64) error

@@ -11,8 +11,8 @@ import (
 )
 
 // Two sites' directories with one ordinary name merge, although each program may have made its own for a single save. If both
-// then create one file, the earlier program finds the other's under its name. Its move of that file, or of the directory, to
-// another directory fails. Users rename both in place, as do their saves.
+// then create one file, the earlier program finds the other's under its name. Its move of that file to another directory fails, as
+// does its rename of the directory. Saves rename the file in place.
 
 // findDisplacedFile returns the conflict copy of a file that client has just created at file, in a directory that was new then, if
 // another site's separate file has taken the name and client has not read that. Otherwise it returns nil.
@@ -59,15 +59,26 @@ func (t *transaction) refuseMoveFromMergedDirectory(client Client, file child, t
 	return t.refuseDisplacingFile(client, file)
 }
 
-// refuseMergedDirectory is refuseDisplacingFile for the first files of directory, which client is about to move to parentID.
-func (t *transaction) refuseMergedDirectory(client Client, directory *record.Directory, parentID uint64) error {
-	if parentID == directory.ParentId || t.volume.now().Sub(namespace.ConvertFromFileTime(directory.Metadata.GetCreationTime())) > savestep.AbandonTimeout {
-		return nil
+// refuseMergedDirectory is refuseDisplacingFile for the first files of directory, which client is about to rename, and of its new
+// subdirectories.
+func (t *transaction) refuseMergedDirectory(client Client, directory *record.Directory) error {
+	remainingCount := replacedPageSize
+	for queue := []*record.Directory{directory}; len(queue) > 0 && remainingCount > 0; queue = queue[1:] {
+		if t.volume.now().Sub(namespace.ConvertFromFileTime(queue[0].Metadata.GetCreationTime())) > savestep.AbandonTimeout {
+			continue
+		}
+		children, err := t.List(queue[0].Id, "", remainingCount)
+		remainingCount -= len(children)
+		for index := 0; index < len(children) && err == nil; index++ {
+			if name := children[index].Version.GetName(); children[index].Directory != nil {
+				queue = append(queue, children[index].Directory)
+			} else {
+				err = t.refuseDisplacingFile(client, child{key: namespace.NewKey(queue[0].Id, name), name: name, shown: children[index]})
+			}
+		}
+		if err != nil {
+			return err
+		}
 	}
-	children, err := t.List(directory.Id, "", replacedPageSize)
-	for index := 0; index < len(children) && err == nil; index++ {
-		name := children[index].Version.GetName()
-		err = t.refuseDisplacingFile(client, child{key: namespace.NewKey(directory.Id, name), name: name, shown: children[index]})
-	}
-	return err
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/platform"
@@ -17,7 +18,8 @@ import (
 
 // A program asks whether a directory exists before it makes one, and Linux and macOS ask the same before each save in it. So an
 // old name exists only for a client that still has a file open that it had open at the rename. A client that has been told
-// that a directory exists may take it for a new one, so it can replace no other file there, and that one with a notice.
+// that a directory exists may take it for a new one, so it can replace no other file there, and that one with a notice,
+// and with a conflict copy if it is still open.
 // A new file is reported too.
 
 // maxAliasOpenFileCount bounds DirectoryAlias.OpenFiles for each client.
@@ -29,12 +31,24 @@ type lookupKey struct {
 	guid        [16]byte
 }
 
+type contestedOpenKey struct {
+	device lookupKey
+	name   string
+}
+
+type contestedOpen struct {
+	renameTime int64
+	dataID     uint64
+}
+
 // oldPathLookups holds the DirectoryAlias.RenameTime of each directory that a device has found by an old path.
 type oldPathLookups struct {
 	mu          sync.Mutex
 	renameTimes map[lookupKey]int64
 	// createdKeys holds the latest names that each device has created there, while a task of reportMistakenCreate watches them.
 	createdKeys map[lookupKey][]namespace.Key
+	// contestedOpens holds each file that a device has opened there for a change while it had that open from before the rename.
+	contestedOpens map[contestedOpenKey]contestedOpen
 }
 
 func (l *oldPathLookups) addLookup(client Client, directoryID uint64, renameTime int64) {
@@ -42,8 +56,27 @@ func (l *oldPathLookups) addLookup(client Client, directoryID uint64, renameTime
 	defer l.mu.Unlock()
 	if l.renameTimes == nil {
 		l.renameTimes, l.createdKeys = map[lookupKey]int64{}, map[lookupKey][]namespace.Key{}
+		l.contestedOpens = map[contestedOpenKey]contestedOpen{}
 	}
 	l.renameTimes[lookupKey{directoryID, client.User, client.GUID}] = renameTime
+}
+
+func makeContestedOpenKey(client Client, key namespace.Key) contestedOpenKey {
+	return contestedOpenKey{lookupKey{key.DirectoryID, client.User, client.GUID}, key.Name}
+}
+
+// addContestedOpen requires an earlier addLookup.
+func (l *oldPathLookups) addContestedOpen(client Client, target location) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.contestedOpens[makeContestedOpenKey(client, target.key)] = contestedOpen{target.alias.RenameTime, namespace.GetDataID(target.shown.Version)}
+}
+
+func (l *oldPathLookups) hasContestedOpen(client Client, key namespace.Key, version *record.Version) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	open, exists := l.contestedOpens[makeContestedOpenKey(client, key)]
+	return exists && open.dataID == namespace.GetDataID(version)
 }
 
 // addCreatedKey reports whether no task watches the names of device yet.
@@ -85,6 +118,7 @@ func (l *oldPathLookups) removeEnded(aliases map[namespace.Key]*record.Directory
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	maps.DeleteFunc(l.renameTimes, func(_ lookupKey, renameTime int64) bool { return !isCurrent[renameTime] })
+	maps.DeleteFunc(l.contestedOpens, func(_ contestedOpenKey, open contestedOpen) bool { return !isCurrent[open.renameTime] })
 }
 
 // listAliasOpenFiles returns the files beneath alias that client had open at the rename.
@@ -186,11 +220,28 @@ func (v *Volume) isDocumentOfRename(client Client, target *location) bool {
 
 // reportMistakenOpen makes a notice for the file at target. An editor's save and a copy into a new directory send the same requests.
 func (v *Volume) reportMistakenOpen(client Client, target location) {
+	if v.hasHandle(client, target.key) {
+		v.oldPathLookups.addContestedOpen(client, target)
+	}
 	replaced := replacement{client: client, directoryID: target.key.DirectoryID, version: target.shown.Version}
 	v.background.Go(func() error { // The caller has a view.
 		v.updateRecordsIn(replaced.directoryID, func(t *transaction) error { return t.applyDecision(decideCollision(replaced.version, true), replaced) })
 		return nil
 	})
+}
+
+// protectContestedOpen makes a conflict copy of the file that a whole save replaces after reportMistakenOpen, unless the save has
+// renamed it to a backup.
+func (t *transaction) protectContestedOpen(check *saveCheck) error {
+	shown := check.shown.Version
+	replaced := namespace.GetLastLive(shown)
+	if replaced == nil || !t.volume.oldPathLookups.hasContestedOpen(check.client, check.key, replaced) {
+		return nil
+	}
+	if shown.IsTombstone && shown.IsRenamed || check.Verdict == conflict.VerdictDiverged || check.draft != nil && !check.draft.IsDataModified || check.isPartial() || t.volume.haveSameData(replaced, check.incoming) {
+		return nil
+	}
+	return t.keepUnmerged(replacement{check.client, check.key.DirectoryID, replaced, replacesShown})
 }
 
 // openFileIndex holds the open files beneath each directory, for one batch of remote changes.

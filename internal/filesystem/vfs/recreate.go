@@ -169,15 +169,20 @@ func (t *transaction) restoreDeleted(deleted *record.Draft) error {
 	if err != nil || shown.IsLive() || !isLastContent || shown.Version.Site != t.volume.config.Replica.Site() {
 		return err
 	}
+	return t.saveRestoredFile(key, deleted.Version)
+}
+
+// saveRestoredFile puts version at key, which shows its tombstone.
+func (t *transaction) saveRestoredFile(key namespace.Key, version *record.Version) error {
 	state, err := getNameState(t.View, key)
 	if err != nil {
 		return err
 	}
-	if state.Served, err = t.SaveFile(key.DirectoryID, deleted.Version); err != nil {
+	if state.Served, err = t.SaveFile(key.DirectoryID, version); err != nil {
 		return err
 	}
 	t.putNameState(key, state)
 	t.onCommit(func() { t.volume.config.Pins.RecordChange(key) })
-	t.emit(Event{Kind: EventAdded, Path: t.GetChildPath(key.DirectoryID, deleted.Version.Name)})
+	t.emit(Event{Kind: EventAdded, Path: t.GetChildPath(key.DirectoryID, version.Name)})
 	return nil
 }

@@ -87,8 +87,8 @@ type Volume struct {
 	keptDirectoryIDs map[uint64]bool
 	// restoredTreeIDs holds the IDs of the directories whose files are restored, while their subdirectories wait.
 	restoredTreeIDs sync.Map
-	// directoryChecks holds the IDs for checkRemovedDirectory.
-	directoryChecks *timerQueue[uint64]
+	// directoryChecks holds the IDs for checkRemovedDirectory, and moveChecks those for checkMovedDirectory.
+	directoryChecks, moveChecks *timerQueue[uint64]
 
 	// decodedRecords is keyed by the first byte of a value of the local state. Those are immutable.
 	decodedRecords kv.Cache[*byte, any]
@@ -168,6 +168,7 @@ func New(config Config) (*Volume, error) {
 		visits:           visitTable{byMachine: map[machineKey]visit{}},
 		reviews:          reviewQueues{newTimerQueue[uint64](config.Runtime, reviewDelay), newTimerQueue[uint64](config.Runtime, reviewDelay), newTimerQueue[uint64](config.Runtime, maxRecordDelay)},
 		aliases:          map[namespace.Key]*record.DirectoryAlias{},
+		moveChecks:       newTimerQueue[uint64](config.Runtime, moveCheckDelay),
 		directoryChecks:  newTimerQueue[uint64](config.Runtime, directoryCheckDelay),
 		files:            map[uint64]map[string][]*node{},
 		directories:      map[uint64]*node{},
@@ -206,6 +207,7 @@ func (v *Volume) Run(ctx context.Context) error {
 		func(ctx context.Context) error { return v.reviews.comparing.run(ctx, v.runReview) },
 		func(ctx context.Context) error { return v.reviews.delayed.run(ctx, v.runReview) },
 		func(ctx context.Context) error { return v.directoryChecks.run(ctx, v.checkRemovedDirectory) },
+		func(ctx context.Context) error { return v.moveChecks.run(ctx, v.checkMovedDirectory) },
 		func(ctx context.Context) error { return v.hotJournals.checks.run(ctx, v.checkHotJournal) },
 		v.missPrefetcher.Run, v.scheduleAllDirectoryChecks,
 		v.markRunning, v.resumePrefetches, v.expireRecords, v.resendLoadRecords)

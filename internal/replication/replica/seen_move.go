@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/kv"
 	"sitefs/internal/storage/record"
 )
@@ -14,7 +15,7 @@ type recentSequences struct {
 	// seenBySaveID holds Version.seen_sequence, moveByOperationID the sequence of the first batch with each move, and
 	// removalByDirectoryID that of the last batch with this site's removal of each directory.
 	seenBySaveID, moveByOperationID, removalByDirectoryID kv.Cache[uint64, uint64]
-	// otherRemovals is removalByDirectoryID for each other site.
+	// otherRemovals is removalByDirectoryID for each other site, and with an empty site for the last of them.
 	otherRemovals kv.Cache[siteRemoval, uint64]
 }
 
@@ -39,6 +40,7 @@ func (s *recentSequences) addBatches(batches []*record.Batch, ownSite string) {
 				}
 				if operation := item.GetDirectoryOperation(); operation.GetKind() == record.DirectoryOperation_KIND_REMOVE && submission.Site != ownSite {
 					s.otherRemovals.Set(siteRemoval{operation.DirectoryId, submission.Site}, batch.Sequence, sequenceSizeBytes)
+					s.otherRemovals.Set(siteRemoval{directoryID: operation.DirectoryId}, batch.Sequence, sequenceSizeBytes)
 				} else if operation.GetKind() == record.DirectoryOperation_KIND_REMOVE {
 					s.removalByDirectoryID.Set(operation.DirectoryId, batch.Sequence, sequenceSizeBytes)
 				} else if operation.GetKind() == record.DirectoryOperation_KIND_MOVE {
@@ -94,5 +96,46 @@ func (v *View) HasPendingRemoval(directoryID uint64) bool {
 func (v *View) IsRemovedByMover(directoryID, movedID, position uint64) bool {
 	moved, _ := v.replica.config.Index.GetDirectory(movedID) // After an error, the result is unknown.
 	sequence, _ := v.replica.sequences.otherRemovals.Get(siteRemoval{directoryID, moved.GetSite()})
-	return position != 0 && sequence > position
+	return moved.GetIsRemovedByMover() || position != 0 && sequence > position
+}
+
+// WasRemovedByOtherSiteAt reports whether the feed is known to have had another site's last removal of directoryID at position.
+func (v *View) WasRemovedByOtherSiteAt(directoryID, position uint64) bool {
+	sequence, isKnown := v.replica.sequences.otherRemovals.Get(siteRemoval{directoryID: directoryID})
+	return isKnown && sequence <= position
+}
+
+// FindMoverPosition returns the feed position that the gateway which made the move of directoryID after previousMoveID had reached,
+// or 0 if the index lacks it.
+func (v *View) FindMoverPosition(directoryID, previousMoveID uint64) (uint64, error) {
+	stored, err := v.replica.config.Index.GetDirectory(directoryID)
+	if stored.GetPreviousMoveId() != previousMoveID {
+		return 0, err
+	}
+	return stored.GetMoveSeenSequence(), err
+}
+
+// HasPendingOperation reports whether directoryID has an operation that the feed may lack.
+func (v *View) HasPendingOperation(directoryID uint64) bool {
+	return len(v.replica.pending.operations[directoryID]) > 0
+}
+
+// FindRemovedMoveReport returns the report that the removal of directoryID has raced its last move, if that move is this site's and
+// no gateway has undone the removal. Otherwise it returns nil.
+func (v *View) FindRemovedMoveReport(directoryID uint64) (*record.Report, error) {
+	index := v.replica.config.Index
+	stored, err := index.GetDirectory(directoryID)
+	if stored.GetLastMoveId() == 0 || stored.Site != v.replica.config.Site || stored.IsRemovedByMover {
+		return nil, err
+	}
+	report, err := index.GetReport(stored.LastMoveId)
+	if report.GetDetail() != namespace.RemovedMoveDetail {
+		return nil, err
+	}
+	return report, err
+}
+
+// ListRemovedDirectories returns the directories that the feed has removed from parentID.
+func (v *View) ListRemovedDirectories(parentID uint64) ([]*record.Directory, error) {
+	return v.replica.config.Index.ListRemovedDirectories(parentID)
 }

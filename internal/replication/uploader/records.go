@@ -45,6 +45,9 @@ func (u *upload) planFeedRecord(r *replica.Reconciliation) (step, error) {
 		}
 	}
 	changes := u.listPipelined(r, change)
+	if slices.ContainsFunc(changes, isMove) && !u.config.Feed.IsCurrent() { // A removal during the outage changes its record.
+		return u.awaitCurrentFeed, nil
+	}
 	records := newFeedRecords(r, changes)
 	u.scheduler.claim(changes[1:])
 	return func(context.Context) error {
@@ -54,6 +57,10 @@ func (u *upload) planFeedRecord(r *replica.Reconciliation) (step, error) {
 		}
 		return u.completeRecords(changes)
 	}, nil
+}
+
+func isMove(change *record.Change) bool {
+	return change.GetDirectoryOperation().GetKind() == record.DirectoryOperation_KIND_MOVE
 }
 
 // awaitSwap reports whether change moves a directory aside, and waits to be published with the operation that refills its name.
@@ -125,6 +132,7 @@ func newFeedRecords(r *replica.Reconciliation, changes []*record.Change) (record
 		}
 		operation.MayBeRepeated = r.WasReplayed(change.Id)
 		operation.RequiredDirectoryId = lastMadeID
+		operation.PrecedesRemoval = isMove(change) && r.HasPendingRemoval(operation.DirectoryId)
 		if operation.Kind == record.DirectoryOperation_KIND_MAKE {
 			lastMadeID = operation.DirectoryId
 		}

@@ -82,12 +82,19 @@ func (u *Uploader) hasReachedFeedEnd() bool {
 	return u.confirmedPollCount.Load() == u.outagePollCount.Load()
 }
 
-// awaitFeedEnd makes hasReachedFeedEnd true by publishing a record without effect.
-func (u *upload) awaitFeedEnd(ctx context.Context) error {
+func (u *upload) awaitCurrentFeed(ctx context.Context) error {
 	for !u.config.Feed.IsCurrent() {
 		if err := platform.Sleep(ctx, u.config.Runtime, outagePollInterval); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// awaitFeedEnd makes hasReachedFeedEnd true by publishing a record without effect.
+func (u *upload) awaitFeedEnd(ctx context.Context) error {
+	if err := u.awaitCurrentFeed(ctx); err != nil {
+		return err
 	}
 	pollCount := u.outagePollCount.Load()
 	if u.confirmedPollCount.Load() == pollCount {

@@ -956,9 +956,14 @@ type Directory struct {
 	RemovalTime int64  `protobuf:"varint,9,opt,name=removal_time,json=removalTime,proto3" json:"removal_time,omitempty"`
 	RemovedBy   string `protobuf:"bytes,10,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
 	// When (Unix nanoseconds) the last move or rename gave the directory its name, or 0.
-	MoveTime      int64 `protobuf:"varint,40,opt,name=move_time,json=moveTime,proto3" json:"move_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MoveTime int64 `protobuf:"varint,40,opt,name=move_time,json=moveTime,proto3" json:"move_time,omitempty"`
+	// From format version 5 on, the previous_move_id and seen_sequence of the last move.
+	PreviousMoveId   uint64 `protobuf:"fixed64,210,opt,name=previous_move_id,json=previousMoveId,proto3" json:"previous_move_id,omitempty"`
+	MoveSeenSequence uint64 `protobuf:"varint,211,opt,name=move_seen_sequence,json=moveSeenSequence,proto3" json:"move_seen_sequence,omitempty"`
+	// From format version 5 on, the site of the last move has removed the directory since, whether or not that has applied.
+	IsRemovedByMover bool `protobuf:"varint,212,opt,name=is_removed_by_mover,json=isRemovedByMover,proto3" json:"is_removed_by_mover,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -1066,6 +1071,27 @@ func (x *Directory) GetMoveTime() int64 {
 		return x.MoveTime
 	}
 	return 0
+}
+
+func (x *Directory) GetPreviousMoveId() uint64 {
+	if x != nil {
+		return x.PreviousMoveId
+	}
+	return 0
+}
+
+func (x *Directory) GetMoveSeenSequence() uint64 {
+	if x != nil {
+		return x.MoveSeenSequence
+	}
+	return 0
+}
+
+func (x *Directory) GetIsRemovedByMover() bool {
+	if x != nil {
+		return x.IsRemovedByMover
+	}
+	return false
 }
 
 // FormerLocation is a name that a directory had until it was moved or renamed.
@@ -1250,10 +1276,12 @@ type DirectoryOperation struct {
 	MayBeRepeated bool `protobuf:"varint,51,opt,name=may_be_repeated,json=mayBeRepeated,proto3" json:"may_be_repeated,omitempty"`
 	// The operation was published behind the make of this directory, and is skipped if that has not created it.
 	RequiredDirectoryId uint64 `protobuf:"fixed64,52,opt,name=required_directory_id,json=requiredDirectoryId,proto3" json:"required_directory_id,omitempty"`
-	// For a move: the feed position of the gateway that accepted it, or 0. The apply function ignores it.
-	SeenSequence  uint64 `protobuf:"varint,95,opt,name=seen_sequence,json=seenSequence,proto3" json:"seen_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a move: the feed position of the gateway that accepted it, or 0.
+	SeenSequence uint64 `protobuf:"varint,95,opt,name=seen_sequence,json=seenSequence,proto3" json:"seen_sequence,omitempty"`
+	// For a move: its gateway had accepted the removal of the directory when it published the move.
+	PrecedesRemoval bool `protobuf:"varint,210,opt,name=precedes_removal,json=precedesRemoval,proto3" json:"precedes_removal,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DirectoryOperation) Reset() {
@@ -1389,6 +1417,13 @@ func (x *DirectoryOperation) GetSeenSequence() uint64 {
 		return x.SeenSequence
 	}
 	return 0
+}
+
+func (x *DirectoryOperation) GetPrecedesRemoval() bool {
+	if x != nil {
+		return x.PrecedesRemoval
+	}
+	return false
 }
 
 // Report is something an administrator should review. It stays until it is dismissed.
@@ -2011,7 +2046,7 @@ const file_feed_proto_rawDesc = "" +
 	"isDiverged\x12)\n" +
 	"\x10unchanged_fields\x18Q \x01(\rR\x0funchangedFields\x12\x17\n" +
 	"\adata_id\x18R \x01(\x06R\x06dataId\x12>\n" +
-	"\x0edocument_names\x18S \x03(\v2\x17.sitefs.record.FileNameR\rdocumentNames\"\xec\x02\n" +
+	"\x0edocument_names\x18S \x03(\v2\x17.sitefs.record.FileNameR\rdocumentNames\"\xf6\x03\n" +
 	"\tDirectory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
@@ -2027,7 +2062,10 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"removed_by\x18\n" +
 	" \x01(\tR\tremovedBy\x12\x1b\n" +
-	"\tmove_time\x18( \x01(\x03R\bmoveTime\"\xb9\x01\n" +
+	"\tmove_time\x18( \x01(\x03R\bmoveTime\x12)\n" +
+	"\x10previous_move_id\x18\xd2\x01 \x01(\x06R\x0epreviousMoveId\x12-\n" +
+	"\x12move_seen_sequence\x18\xd3\x01 \x01(\x04R\x10moveSeenSequence\x12.\n" +
+	"\x13is_removed_by_mover\x18\xd4\x01 \x01(\bR\x10isRemovedByMover\"\xb9\x01\n" +
 	"\x0eFormerLocation\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
@@ -2042,7 +2080,7 @@ const file_feed_proto_rawDesc = "" +
 	"\vwrite_stamp\x18F \x01(\x03R\n" +
 	"writeStamp\x12\x1d\n" +
 	"\n" +
-	"base_stamp\x18G \x01(\x03R\tbaseStamp\"\xb4\x05\n" +
+	"base_stamp\x18G \x01(\x03R\tbaseStamp\"\xe0\x05\n" +
 	"\x12DirectoryOperation\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.sitefs.record.DirectoryOperation.KindR\x04kind\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x06R\voperationId\x12!\n" +
@@ -2060,7 +2098,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x0fchanged_streams\x182 \x03(\tR\x0echangedStreams\x12&\n" +
 	"\x0fmay_be_repeated\x183 \x01(\bR\rmayBeRepeated\x122\n" +
 	"\x15required_directory_id\x184 \x01(\x06R\x13requiredDirectoryId\x12#\n" +
-	"\rseen_sequence\x18_ \x01(\x04R\fseenSequence\"b\n" +
+	"\rseen_sequence\x18_ \x01(\x04R\fseenSequence\x12*\n" +
+	"\x10precedes_removal\x18\xd2\x01 \x01(\bR\x0fprecedesRemoval\"b\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_MAKE\x10\x01\x12\r\n" +

@@ -1,0 +1,59 @@
+package scenarios
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+)
+
+// Scripts in test/regression also run the tests in this file, with their control cases.
+
+func isControlCase() bool { return os.Getenv("SITEFS_OPEN_BUG_CASE") == "control" }
+
+// runRegressionScript runs script with $trigger replaced by trigger, or by control in the control case. prepare may be nil.
+func runRegressionScript(t *testing.T, prepare func(*cluster), script, trigger, control string) {
+	if isControlCase() {
+		trigger = control
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		if prepare != nil {
+			prepare(c)
+		}
+		for line := range strings.Lines(strings.ReplaceAll(script, "$trigger", trigger)) {
+			c.runLine(scriptLine{"inline script", strings.TrimSpace(line)})
+		}
+	})
+}
+
+func TestCopyByAnOldPathKeepsTheArchivedOpenFile(t *testing.T) {
+	runRegressionScript(t, nil, `repeat 1 A mkdir P; share P/f v1; B open h P/f read; A rename P Q; sync
+		repeat 1 $trigger; B write P/f template; B close h
+		contents => template, v1`, "B open-metadata d P; B close d", "B mkdir P")
+}
+
+func TestMovedDirectorySurvivesADeleteByALostGateway(t *testing.T) {
+	runRegressionScript(t, nil, `repeat 1 A mkdir p; share p/f v1; A partition; A rename p kept; B delete-tree p; wait 10s
+		repeat 1 B $trigger; A heal; sync; wait 10s
+		tree => kept/f=v1`, "lose-disk", "crash")
+}
+
+func TestMoveInASnapshotRestoresNoDeleteThatItsSiteHadSeen(t *testing.T) {
+	runRegressionScript(t, nil, `repeat 1 A mkdir p; share p/f v1; share p/earlier v1; B delete p/earlier; sync; wait 1m
+		repeat 1 B partition; A rename p kept; B delete-tree p; wait 5s; $trigger; wait 2m; B heal; sync; wait 10s
+		tree => kept/f=v1`, "A trim-feed", "wait 1s")
+}
+
+func TestLateRemovalOfASwappedDirectoryRestoresNoFile(t *testing.T) {
+	runRegressionScript(t, nil, `repeat 1 A mkdir p; share p/f v1; A partition; wait 10s; B delete-tree p; wait 10s; A latency 500ms
+		repeat 1 A mkdir new; A write new/f v2; A rename p old; A rename new p; A delete-tree old; $trigger; wait 20s; A heal; wait 40s
+		repeat 1 B heal; sync; wait 10s
+		tree => p/f=v2`, "wait 1s", "B partition")
+}
+
+func TestRenameOfAMergedDirectoryTakesNoOtherFile(t *testing.T) {
+	runRegressionScript(t, nil, `repeat 1 B partition; A mkdir staging; B mkdir staging; A write staging/plan own; wait 1s; B write staging/plan other; B heal; sync
+		A mkdir tower
+		A rename staging $trigger => error: not found`, "first", "tower/first")
+}
