@@ -13,5 +13,12 @@
 - **Fix:** If a client that has been told that the old name exists creates a file there, and that still exists 12 s later, the directory is reported. A crash in between loses the report.
 - **Failed attempt:** Refusing such names made saves fail ([tree3-3](tree3-3.md)).
 - **Cost:** A Save As by the old path is reported too.
-- **Remains:** New files still go to the renamed directory. The open file itself is replaced with a notice. A copy there would be needless for every editor, which `old_paths.txt` forbids.
-- **Tests:** `old_paths.txt`, which failed without the fix. `directories/copy_by_old_path_replaces_archived_open_file.py` is an expected failure.
+- **Remains:** New files still go to the renamed directory.
+- **Tests:** `old_paths.txt`, which failed without the fix.
+
+## The open file itself
+
+- **Fix:** After a lookup, a whole save that replaces a file which the device still has open from before the rename keeps a conflict copy of it (`protectContestedOpen`). A save that renames it to a backup does not.
+- **Cost:** A Linux or macOS editor that keeps its document open gets one needless copy after such a rename.
+- **Remains:** If the file is closed between the lookup and the save, or the gateway restarts, there is only the notice: `old_paths.txt` forbids a copy for the first. New files still go to the renamed directory (`directories/old_path_takes_new_file.py`). The scenario of [tree3-3](tree3-3.md) sends the same requests with another name, so only a name pattern could tell them apart.
+- **Tests:** `old_paths.txt` and `directories/copy_by_old_path_replaces_archived_open_file.py` failed without the fix. That scenario had accepted a notice alone.

@@ -11,5 +11,11 @@
 
 - **Fix:** If both sites create one file in a new directory, the device whose file lost the name cannot move the other's file or the directory elsewhere, for 5 minutes or until it reads that file (`vfs/merged_directory.go`).
 - **Cost:** That move fails. The program's own file is the conflict copy.
-- **Remains:** Files with different names share the directory, as for two users who mean to, and its rename takes both. A rename in place, and a race in a subdirectory, are not checked.
+- **Remains:** Files with different names share the directory, as for two users who mean to, and its rename takes both.
 - **Tests:** `temporary_names.txt`, which failed without the fix. `directories/rename_of_merged_directory_takes_other_files.py` is an expected failure.
+
+## A rename in place, and subdirectories
+
+- **Fix:** Any rename of that directory is refused, also if the race was in a new subdirectory. The check reads one page of entries in all.
+- **Cost:** A user who meant to share the directory cannot rename it for 5 minutes, or until they open or save that file.
+- **Tests:** `temporary_names.txt` and `directories/rename_of_merged_directory_takes_other_file.py` failed without the fix.

@@ -12,6 +12,13 @@
 
 - **Fix:** Empty directories come back under their IDs: the gateway makes a subdirectory and removes it, which df049876 applies too. A move that interrupts a recursive delete gives one notice for its files. From format version 5 the apply function reports a removal that races a move, so a lost gateway leaves a report.
 - **Cost:** Other offices can see that subdirectory briefly. Two deletes just before a move arrives give a notice, also if they were deliberate.
-- **Remains:** Only the deleting gateway restores the files. An interrupted delete is reported only if the move arrives within 5 s of its last file.
-- **Tests:** `TestRacingMoveRestoresEmptyDirectoriesAndIsReported` and `replaced_directories.txt` failed without the fix. `directories/delete_by_lost_gateway_removes_moved_directory.py` is an expected failure.
+- **Remains:** An interrupted delete is reported only if the move arrives within 5 s of its last file.
+- **Tests:** `TestRacingMoveRestoresEmptyDirectoriesAndIsReported` and `replaced_directories.txt` failed without the fix.
 - **Test that changed:** A case of `TestRemovalBehindALongUploadDelaysNoSave` demanded that the empty directory stay deleted.
+
+## The moving gateway restores too
+
+- **Fix:** If the apply function's report still stands 4 s after the race, the gateway of the move restores what that user has deleted since the move's feed position (`vfs/removed_move.go`). A start checks again.
+- **Cost:** If the deleting gateway is slow, both store the same bytes.
+- **Remains:** It needs format version 5. A gateway that is lost before its removal is stored, or whose removal a racing save makes void, leaves plain deletes of files.
+- **Tests:** `TestMoveAndDeleteOfATreeEndWithWhatTheMoverHad` (400 seeds pass), `replaced_directories.txt` and `directories/delete_by_lost_gateway_removes_moved_directory.py` failed without the fix.

@@ -2,5 +2,6 @@
 
 - **Found by:** a model tester of the directory tree.
 - **Fix:** The deleting gateway reports a directory that comes back under a conflict name.
-- **Remains:** The name has the site that made the directory, and the earlier save keeps the path. The apply function chooses both, so a change needs a format version.
-- **Tests:** `replaced_directories.txt`. `directories/revived_directory_has_other_sites_name.py` is an expected failure.
+- **Second fix:** From format version 5 the conflict name has the site whose change has brought the directory back. No cost was measured.
+- **Remains:** The new directory keeps the path, also if the save in the old one is later.
+- **Tests:** `replaced_directories.txt`, which had demanded the site that made the directory, and now fails without the fix. `directories/revived_directory_has_other_sites_name.py` is an expected failure.

@@ -10,4 +10,10 @@
 
 - **Fix:** Each restored tree is listed as a void rename. No cost was measured.
 - **Remains:** A move from df049876 or a snapshot has no position, so earlier deletes of the last hour come back too. Its time cannot stand in, since its site may have been cut off.
-- **Tests:** `TestRacingMoveRestoresEmptyDirectoriesAndIsReported`, which failed without the fix. `directories/move_in_snapshot_restores_earlier_delete.py` is an expected failure.
+- **Tests:** `TestRacingMoveRestoresEmptyDirectoriesAndIsReported`, which failed without the fix.
+
+## A move in a snapshot
+
+- **Fix:** From format version 5 the directory's row has the position of its last move, which also covers a crash. It costs up to 23 bytes in the row of a moved directory.
+- **Remains:** A move from df049876, or one of several in a snapshot, has no position. The deletes of the last hour then come back, with a report.
+- **Test:** `directories/move_in_snapshot_restores_earlier_delete.py`, which failed without the fix.

@@ -3,8 +3,11 @@
 - **Found by:** a model tester of the fix of [tree-4](tree-4.md), which had caused it.
 - **Cause:** The restore of empty directories ignored the moving site's own later removal.
 - **Fix:** It waits until its site's removal is in the feed, and skips what is in directories that the moving site has removed since. Until then it checks the tree every 200 ms.
-- **Limit:** Files still come back if that removal reaches the feed only after the restore, or a restart has forgotten it. The race can leave a needless report.
 - **Tests:** `replaced_directories.txt`, and `directories/directory_deleted_at_both_sites_returns.py`, which failed without the fix.
-- **Expected failure:** `directories/late_removal_of_swapped_directory_restores_files.py`.
 - **Second fix:** the scenario failed in 6 of 400 runs, because a site that caught up restored between the batch with the move and that with the removal. The restore now waits until the feed is current, so an outage can delay it.
   That alone still failed in 9 of 1,000: the site counted as current as soon as its own append or a push overtook its poll, although it was 20 s behind. A site that is not current now polls to the real end.
+- **Third fix:** Files still came back if the moving site's removal was stored late, or a restart had forgotten it. A move now says that its gateway has already accepted the removal, and from format version 5 the directory's row records that or the removal itself.
+  Nothing is then restored or reported. In an outage a move is published only once the feed is current, so that it has the flag.
+- **Cost:** After an outage, a move waits until its site has caught up, and for up to 1 s more.
+- **Remains:** If the move is published before the delete is accepted, as in the first 10 s of an outage, and the removal is then stored after the restore, the files come back with a report.
+- **Tests:** `directories/late_removal_of_swapped_directory_restores_files.py` failed without the fix. `TestMoveAndDeleteOfATreeEndWithWhatTheMoverHad` has the case too.
