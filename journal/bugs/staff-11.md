@@ -2,5 +2,6 @@
 
 - **Found by:** a model.
 - **Showed as:** After a colleague saved two copies, the result had one line without a name. The form sends only IDs, which those saves change.
-- **Fix:** none was tried.
-- **Expected failure:** `portal/bulk_result_omits_refused_files.py`.
+- **Fix:** The form carries each name beside the ID, and the refusal repeats it.
+- **Cost:** none measured.
+- **Test:** `portal/bulk_result_omits_refused_files.py`, which failed before.

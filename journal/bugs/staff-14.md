@@ -2,5 +2,6 @@
 
 - **Found by:** a model.
 - **Showed as:** A collision ends only when a scan, every 2 s, finds no copy of its name. A new conflict before that scan counts as the old one.
-- **Fix:** none was tried.
-- **Expected failure:** `portal/conflict_after_settlement_sends_no_message.py`.
+- **Fix:** A new copy continues a collision only if an earlier copy remains, or it is a later save in the line of one.
+- **Cost:** the notifier keeps the version of each copy instead of its ID.
+- **Test:** `TestConflictThatFollowsASettledOneIsAnnounced`, which failed before.

@@ -27,6 +27,20 @@ func GetAuthor(version *record.Version) *record.Author {
 	return &record.Author{User: version.GetUser(), Site: version.GetSite()}
 }
 
+// CarryAuthor returns the author for a version in which user keeps the data of version.
+func CarryAuthor(version *record.Version, user string) *record.Author {
+	author := GetAuthor(version)
+	if author.User == user {
+		return author
+	}
+	return &record.Author{User: author.User, DeviceId: author.DeviceId, Site: author.Site, SaveTime: GetAuthorTime(version)}
+}
+
+// GetAuthorTime returns when the author of version saved its data, or else last changed the file.
+func GetAuthorTime(version *record.Version) int64 {
+	return cmp.Or(version.GetAuthor().GetSaveTime(), GetAcceptTime(version))
+}
+
 // IsSameAuthor reports whether user, device and site are all equal. An unknown device differs from
 // every known one.
 func IsSameAuthor(a, b *record.Author) bool {

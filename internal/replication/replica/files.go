@@ -109,7 +109,7 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name 
 		return t.stageMetadata(source, node.Version, name, node.Version.Metadata)
 	}
 	version := t.newRenamedVersion(source, node, destination)
-	version.Name, version.User = name, actor.User
+	version.Name, version.User, version.Author = name, actor.User, namespace.CarryAuthor(node.Version, actor.User)
 	file := &record.FileChange{DirectoryId: destination.DirectoryID, ClientId: getClientID(actor), Version: version}
 	previous := node.Version.Metadata
 	original, err := t.findSavedOriginal(source, destination, node.Version.SaveTime)
@@ -181,7 +181,7 @@ func (t *Transaction) newRenamedVersion(source namespace.Key, node Node, destina
 	shown := node.Version
 	sourceName := &record.FileName{DirectoryId: source.DirectoryID, Name: shown.Name}
 	version := &record.Version{
-		Author: namespace.GetAuthor(shown), Metadata: shown.Metadata, Content: shown.Content, Streams: shown.Streams, DocumentNames: shown.DocumentNames,
+		Metadata: shown.Metadata, Content: shown.Content, Streams: shown.Streams, DocumentNames: shown.DocumentNames,
 		PreviousNames: append(slices.Clone(shown.PreviousNames), sourceName), HasStoredFileId: shown.HasStoredFileId || !node.IsPending,
 	}
 	if len(version.PreviousNames) > maxPreviousNameCount {

@@ -31,7 +31,7 @@ func (t *Transaction) AddNotice(kind conflict.Notice, actor *record.Author, dire
 		report.Id, report.Kind = computeID(0), record.Report_KIND_REPLACED_AUXILIARY_FILE
 		report.Detail = description + " got no conflict copy, because the file is named like a lock file, a cache or a backup; look for it with `sitefs versions`"
 	}
-	t.Report(report)
+	t.stageReport(report, actor.Site)
 }
 
 // AddInterruptedSaveNotice reports to every site that a save by user, which may be incomplete, has replaced a version in directoryID.

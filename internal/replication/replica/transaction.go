@@ -63,10 +63,13 @@ func (t *Transaction) OnCommit(effect func()) { t.effects = append(t.effects, ef
 func (t *Transaction) AllowOverflow() { t.allowsOverflow = true }
 
 // Report publishes report to every site. It fills in the site, the time and a missing ID.
-func (t *Transaction) Report(report *record.Report) {
+func (t *Transaction) Report(report *record.Report) { t.stageReport(report, t.replica.config.Site) }
+
+// stageReport is Report for a user who acted at site.
+func (t *Transaction) stageReport(report *record.Report, site string) {
 	config := t.replica.config
 	report = proto.CloneOf(report)
-	report.Site, report.Time = config.Site, config.Runtime.Now().UnixNano()
+	report.Site, report.Time = site, config.Runtime.Now().UnixNano()
 	if report.Id == 0 {
 		report.Id = config.Runtime.Uint64()
 	}

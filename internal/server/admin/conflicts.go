@@ -165,7 +165,7 @@ func (s *Service) describeCopy(key namespace.Key) (item conflict, err error) {
 		item = conflict{key: key, originalKey: namespace.GetNameKey(name), saveID: version.SaveId, Conflict: api.Conflict{
 			ID: api.FormatID(hashName(key, namespace.GetDataID(version))), Kind: api.KindConflictCopy,
 			Path: view.GetChildPath(name.DirectoryId, name.Name), CopyPath: view.GetChildPath(key.DirectoryID, version.Name),
-			Time: time.Unix(0, namespace.GetAcceptTime(version)), User: author.User, Site: author.Site, Size: namespace.DataSize(version),
+			Time: time.Unix(0, namespace.GetAuthorTime(version)), User: author.User, Site: author.Site, Size: namespace.DataSize(version),
 			Original: api.NewVersion(original.Version), IsPathReused: original.isNameReused, CopyVersionID: api.FormatID(version.SaveId),
 		}}
 		return err

@@ -81,7 +81,21 @@ func (s *Service) prepareResolution(ctx context.Context, item conflict, request 
 			return err
 		})
 	}
+	if err == nil && request.Keep == api.KeepCopy {
+		err = s.checkNoWriter(ctx, item.Path)
+	}
 	return access, err
+}
+
+// checkNoWriter fails if a client of this gateway has filePath open for writing. Its close would displace the chosen content.
+func (s *Service) checkNoWriter(ctx context.Context, filePath string) error {
+	files, err := s.ListOpenFiles(ctx, api.Empty{})
+	for _, file := range files {
+		if file.IsWriter && namespace.FoldName(file.Path) == namespace.FoldName(filePath) {
+			return api.Errorf(http.StatusConflict, "%s has %s open for writing: repeat this once it is closed", file.User, filePath)
+		}
+	}
+	return err
 }
 
 // applyResolution also returns those who have lost access to the original.

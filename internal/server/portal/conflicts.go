@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"net/url"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -51,8 +53,19 @@ type conflictSide struct {
 	IsOwn, IsAbsent, MayKeep          bool
 }
 
-// GetFormValue identifies the conflict and the version of its original that the user has seen.
-func (c conflictRow) GetFormValue() string { return c.ID + ":" + c.GetOriginalID() }
+// GetFormValue identifies the conflict and the version of its original that the user has seen. The ID is followed by the
+// file's name, by which a refusal names a conflict that no longer exists.
+func (c conflictRow) GetFormValue() string {
+	return c.ID + "/" + url.QueryEscape(path.Base(c.Path)) + ":" + c.GetOriginalID()
+}
+
+// parseConflictField splits the first field of a conflictRow.GetFormValue. A missing or invalid name is empty.
+func parseConflictField(value string) (id, name string) {
+	field, _, _ := strings.Cut(value, ":")
+	id, escapedName, _ := strings.Cut(field, "/")
+	name, _ = url.QueryUnescape(escapedName)
+	return id, name
+}
 
 func (r *userRequest) listConflicts() (*conflictLists, error) {
 	if r.conflictLists != nil {
@@ -196,7 +209,7 @@ func (r *userRequest) planResolutions(values []string, isDryRun bool) ([]resolut
 	}
 	isRequested, rowsByID := map[string]bool{}, map[string]conflictRow{}
 	for _, value := range values {
-		id, _, _ := strings.Cut(value, ":")
+		id, _ := parseConflictField(value)
 		isRequested[id] = true
 	}
 	rows, _ := r.selectReadable(lists, func(item api.Conflict) bool { return isRequested[item.ID] })
@@ -212,11 +225,12 @@ func (r *userRequest) planResolutions(values []string, isDryRun bool) ([]resolut
 		if len(fields) != 3 || fields[1] == "" {
 			return nil, api.Errorf(http.StatusBadRequest, "The choice is %q, expected two IDs and what to keep.", value)
 		}
-		row, isReadable := rowsByID[fields[0]]
+		id, name := parseConflictField(value)
+		row, isReadable := rowsByID[id]
 		keep, err := row.translateChoice(fields[2])
 		switch resolutions[index] = (resolution{conflictRow: row, Keep: keep}); {
 		case !isReadable:
-			resolutions[index].Problem = "A conflict has been resolved already, or its copy has changed."
+			resolutions[index].Problem = "The conflict of " + cmp.Or(name, "a file") + " has been resolved already, or its copy has changed."
 		case fields[1] != row.GetOriginalID():
 			resolutions[index].Problem = "It has been saved again since you saw the list. Look at the new version first."
 		case err != nil:

@@ -843,8 +843,10 @@ type Author struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	// The first 8 bytes, little-endian, of SHA-256 of the client GUID. 0 if the device is unknown.
-	DeviceId      uint64 `protobuf:"fixed64,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
-	Site          string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	DeviceId uint64 `protobuf:"fixed64,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	Site     string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	// When this author saved the data, in Unix nanoseconds. Set once another user has renamed or confirmed it.
+	SaveTime      int64 `protobuf:"varint,4,opt,name=save_time,json=saveTime,proto3" json:"save_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +900,13 @@ func (x *Author) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *Author) GetSaveTime() int64 {
+	if x != nil {
+		return x.SaveTime
+	}
+	return 0
 }
 
 // FileName is a name in a directory.
@@ -1911,11 +1920,12 @@ const file_entry_proto_rawDesc = "" +
 	"\ftrustee_hash\x18\x02 \x01(\aR\vtrusteeHash\x12\x1f\n" +
 	"\vgained_mask\x18\x03 \x01(\rR\n" +
 	"gainedMask\x12\x1b\n" +
-	"\tlost_mask\x18\x04 \x01(\rR\blostMask\"M\n" +
+	"\tlost_mask\x18\x04 \x01(\rR\blostMask\"j\n" +
 	"\x06Author\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\x06R\bdeviceId\x12\x12\n" +
-	"\x04site\x18\x03 \x01(\tR\x04site\"A\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\x12\x1b\n" +
+	"\tsave_time\x18\x04 \x01(\x03R\bsaveTime\"A\n" +
 	"\bFileName\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\xb6\x01\n" +

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
@@ -96,13 +97,23 @@ type channel struct {
 // scanFunc brings the alerts of a channel up to date, and reports whether it has added any.
 type scanFunc func(*channel) (bool, error)
 
-// collision lasts until its name has no conflict copy. Two authors who go on saving replace their copies each time,
-// which is no news to them.
+// collision lasts while its name has one of its conflict copies, or a later save that replaces one. Two authors who go on
+// saving replace their copies each time, which is no news to them.
 type collision struct {
-	// copyIDs has the document IDs of the copies at the last scan.
-	copyIDs []uint64
+	// copies are those at the last scan.
+	copies []*record.Version
 	// alerts is keyed by lower-case user name.
 	alerts map[string]*alert
+}
+
+// hasCopy reports whether version is one of c.copies, perhaps with other metadata.
+func (c *collision) hasCopy(version *record.Version) bool {
+	return slices.ContainsFunc(c.copies, func(known *record.Version) bool { return merge.IsSameDocument(known.Metadata, version.Metadata) })
+}
+
+// isContinuedBy reports whether version is or replaces one of c.copies. A collision can end, and another begin, between two scans.
+func (c *collision) isContinuedBy(version *record.Version) bool {
+	return c.hasCopy(version) || slices.ContainsFunc(c.copies, func(known *record.Version) bool { return conflict.SupersedesCopy(version, known) })
 }
 
 // alert is one collision or reportedFile for one of its authors.
@@ -146,12 +157,13 @@ func (c *channel) scanConflicts() (hasNewConflicts bool, err error) {
 	}
 	collisions, newCopies := map[namespace.Key]*collision{}, map[string]*record.Entry{}
 	for _, entry := range entries {
-		key, id := namespace.NewKey(entry.DirectoryId, entry.Version.ConflictOf), merge.GetDocumentID(entry.Version.Metadata)
-		known := cmp.Or(c.collisions[key], &collision{alerts: map[string]*alert{}})
-		current := cmp.Or(collisions[key], &collision{alerts: known.alerts})
-		collisions[key] = current
-		if slices.Contains(known.copyIDs, id) || time.Since(time.Unix(0, namespace.GetAcceptTime(entry.Version))) > maxConflictAge {
-			current.copyIDs = append(current.copyIDs, id)
+		key := namespace.NewKey(entry.DirectoryId, entry.Version.ConflictOf)
+		known, current := cmp.Or(c.collisions[key], &collision{}), cmp.Or(collisions[key], &collision{alerts: map[string]*alert{}})
+		if collisions[key] = current; known.isContinuedBy(entry.Version) {
+			current.alerts = known.alerts
+		}
+		if known.hasCopy(entry.Version) || time.Since(time.Unix(0, namespace.GetAcceptTime(entry.Version))) > maxConflictAge {
+			current.copies = append(current.copies, entry.Version)
 			continue
 		}
 		_ = c.Site.Replica.Read(func(view *replica.View) error {
@@ -164,7 +176,8 @@ func (c *channel) scanConflicts() (hasNewConflicts bool, err error) {
 	}
 	conflicts, err := c.Admin.SelectConflictRecords(func(*record.Report) bool { return false })
 	for _, item := range slices.Backward(conflicts) { // Oldest first, as the other gateways have found them.
-		if entry := newCopies[item.CopyPath]; entry != nil {
+		// A copy is stored before the save that displaces its version. Until then, the other author is unknown.
+		if entry := newCopies[item.CopyPath]; entry != nil && item.GetOriginalID() != item.CopyVersionID {
 			c.addAlerts(collisions[namespace.NewKey(entry.DirectoryId, entry.Version.ConflictOf)], item.Conflict, entry.Version)
 			hasNewConflicts = true
 		}
@@ -175,7 +188,7 @@ func (c *channel) scanConflicts() (hasNewConflicts bool, err error) {
 // addAlerts names the file only as both authors saved it, because their rights to its present path are unknown.
 func (c *channel) addAlerts(target *collision, item api.Conflict, copied *record.Version) {
 	copyID := merge.GetDocumentID(copied.Metadata)
-	target.copyIDs = append(target.copyIDs, copyID)
+	target.copies = append(target.copies, copied)
 	authors := []api.Version{{Author: item.User, AuthorSite: item.Site}, *cmp.Or(item.Original, &api.Version{})}
 	dueTime := c.getDueTime(item.Site)
 	for index, author := range authors {

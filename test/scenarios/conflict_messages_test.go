@@ -29,26 +29,18 @@ func (c *countingTransport) RoundTrip(request *http.Request) (*http.Response, er
 	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 }
 
-// The tests in this file are expected failures, like those of open_bugs_test.go. B has the slower link, so its put loses.
+// B has the slower link, so its put loses.
 const (
 	earlierSaveArrivesLast = "B write f b$round; wait 5ms; A write f a$round"
 	laterSaveArrivesLast   = "A write f a$round; wait 5ms; B write f b$round"
 )
 
 func TestConflictThatFollowsASettledOneIsAnnounced(t *testing.T) {
-	if selectOpenBugCase(t) {
-		checkConflictMessages(t, earlierSaveArrivesLast, "10s")
-	} else {
-		checkConflictMessages(t, earlierSaveArrivesLast, "200ms")
-	}
+	checkConflictMessages(t, earlierSaveArrivesLast, "200ms")
 }
 
 func TestConflictWhoseCopyIsStoredFirstIsAnnounced(t *testing.T) {
-	if selectOpenBugCase(t) {
-		checkConflictMessages(t, earlierSaveArrivesLast, "10s")
-	} else {
-		checkConflictMessages(t, laterSaveArrivesLast, "10s")
-	}
+	checkConflictMessages(t, laterSaveArrivesLast, "10s")
 }
 
 // checkConflictMessages repeats saves, which make a conflict, the deletion of its copy, and pause. Both authors must be told each time.
