@@ -3,12 +3,13 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"sitefs/internal/replication/bucketcopy"
 	"sitefs/internal/server/admin/display"
 	"sitefs/internal/server/gateway"
 )
 
 func newCopyManifestCommand() *cobra.Command {
-	var assumesCopied bool
+	var writer bucketcopy.ManifestWriter
 	command := &cobra.Command{
 		Use:   "copy-manifest FILE",
 		Short: "Record which versions of the imported objects a copy of the bucket holds",
@@ -21,7 +22,7 @@ func newCopyManifestCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			keyCount, err := gateway.WriteCopyManifest(command.Context(), configuration, arguments[0], assumesCopied)
+			keyCount, err := gateway.WriteCopyManifest(command.Context(), configuration, arguments[0], writer)
 			if err != nil {
 				return err
 			}
@@ -30,6 +31,6 @@ func newCopyManifestCommand() *cobra.Command {
 			})
 		},
 	}
-	command.Flags().BoolVar(&assumesCopied, "assume-copied", false, "run on a copy whose original is gone, and take each object for its key's last import")
+	command.Flags().BoolVar(&writer.AssumesCopied, "assume-copied", false, "run on a copy whose original is gone, and take each object for its key's last import")
 	return command
 }

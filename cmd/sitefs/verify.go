@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"sitefs/internal/replication/bucketcopy"
 	"sitefs/internal/server/gateway"
 	"sitefs/internal/tools/verifier"
 )
@@ -15,6 +16,7 @@ import (
 func newVerifyCommand() *cobra.Command {
 	var options verifier.Config
 	var repairs bool
+	var manifestPath string
 	command := &cobra.Command{
 		Use:     "verify",
 		Short:   "Check that the feed, snapshot, entries and packs agree",
@@ -25,9 +27,15 @@ func newVerifyCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.ReadsContent, "read-content", false, "download and hash every current file")
 	command.Flags().BoolVar(&options.ChecksCopyability, "for-copy", false, "also find the imported files that a copy of the bucket would lack")
 	command.Flags().TimeVar(&options.BackupInstant, "backup-instant", time.Time{}, []string{time.RFC3339}, "with --for-copy: the `time` that begin-backup has picked")
+	command.Flags().StringVar(&manifestPath, "backup-manifest", "", "with --backup-instant: the `file` first-manifest that begin-backup has written")
 	command.Flags().BoolVar(&repairs, "repair", false, "report the findings to the gateways, which restore what they have cached")
 	getTaskName := func([]string) (string, error) { return "verify", nil }
-	return newBucketCommand(command, getTaskName, func(c *bucketCommand, workspace *gateway.Workspace, _ []string) error {
+	return newBucketCommand(command, getTaskName, func(c *bucketCommand, workspace *gateway.Workspace, _ []string) (err error) {
+		if manifestPath != "" {
+			if options.BackupListing, err = bucketcopy.ReadListing(manifestPath); err != nil {
+				return err
+			}
+		}
 		options.OnFinding = c.printFinding
 		run, startRepairs, err := workspace.NewVerifier(options)
 		if err != nil {

@@ -3,5 +3,7 @@
 - **Found by:** a model tester.
 - **Showed as:** exit code 0, and the restored file is unreadable.
 - **Cause:** the last check reads the live bucket, and the removal of a delete marker leaves no trace there.
-- **What remains:** not fixed, and no fix was built. The check would have to compare with the listing that was copied.
-- **Test:** `backup/backup_lacks_undeleted_key.py`, an expected failure.
+- **Fix:** `begin-backup` records the current version of each plain key. The last check reports an imported file whose version is older than the backup and is not in that record, and exits with 3.
+- **Cost:** one more listing of the bucket.
+- **Test:** `backup/backup_lacks_undeleted_key.py`, which failed before.
+- **Limit:** a key that is deleted and undeleted again, both within one backup, leaves no trace in either listing.

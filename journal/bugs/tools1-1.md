@@ -9,3 +9,10 @@
 - **Cost and limits:** Two more listings. Two versions with the same `LastModified`, size and metadata and no MD5 still cannot be told apart, nor can a rollback before the first stored listing.
 - **Third fix:** A backup without a stored listing copies every key, which covers that last case. Test: `upgrade/kms_backup_without_listing_skips_rollback.py`.
 - **Expected failure for what remains:** `object_store/kms_backup_skips_rollback_with_equal_time.py`. MinIO's replication header gives two versions times within one millisecond. The restored file had the rolled-back bytes.
+
+## Versions with one time
+
+- **Fix:** `begin-backup` compares the version ID of each plain key with the previous backup's manifest, and the script copies those that differ.
+- **Cost:** one more listing of the bucket, and two manifests in memory, of 16 bytes for each key.
+- **Test:** `object_store/kms_backup_skips_rollback_with_equal_time.py`, which failed before.
+- **What remains:** by the code, such a rollback is still missed for a key with a newline, or if it happened during the previous backup, which reported it.

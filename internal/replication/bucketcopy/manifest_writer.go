@@ -21,6 +21,8 @@ type ManifestWriter struct {
 	Prefix string
 	// AssumesCopied writes ProvenanceAssumed for every key. It is for a copy whose original is gone.
 	AssumesCopied bool
+	// OnKey receives the current version of each plain key. It may be nil.
+	OnKey func(objectstore.ObjectInfo)
 }
 
 // Write writes the manifest to output and returns the number of plain keys.
@@ -44,7 +46,10 @@ func (w ManifestWriter) Write(ctx context.Context, output io.Writer) (keyCount i
 			}
 			keyHash := hashText(current.Key)
 			for _, versionHash := range append(earlierHashes, hashText(current.VersionID)) {
-				entries = append(entries, [entryBytes]byte(append(keyHash[:], versionHash[:]...)))
+				entries = append(entries, encodeEntry(keyHash, versionHash))
+			}
+			if w.OnKey != nil {
+				w.OnKey(current)
 			}
 			keyCount++
 		}

@@ -13,16 +13,15 @@ import (
 )
 
 // WriteCopyManifest writes the manifest for a copy of the bucket to outputPath, and returns the number of plain keys.
-func WriteCopyManifest(ctx context.Context, configuration *config.Config, outputPath string, assumesCopied bool) (keyCount int, err error) {
+// It sets the runtime, bucket and prefix of writer.
+func WriteCopyManifest(ctx context.Context, configuration *config.Config, outputPath string, writer bucketcopy.ManifestWriter) (keyCount int, err error) {
 	output, err := renameio.NewPendingFile(outputPath)
 	if err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, output.Cleanup()) }()
 	err = withVolume(ctx, configuration, func(bucket, _ objectstore.Store) (err error) {
-		writer := bucketcopy.ManifestWriter{
-			Runtime: platform.System{}, Bucket: objectstore.WithRetries(bucket, platform.System{}), Prefix: configuration.Store.Prefix, AssumesCopied: assumesCopied,
-		}
+		writer.Runtime, writer.Bucket, writer.Prefix = platform.System{}, objectstore.WithRetries(bucket, platform.System{}), configuration.Store.Prefix
 		keyCount, err = writer.Write(ctx, output)
 		return err
 	})

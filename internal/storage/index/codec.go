@@ -95,7 +95,7 @@ func (e encoder) appendVersion(row []byte, version *record.Version, foldedName s
 		selectFlag(version.Replaced != nil && depth < maxReplacedDepth, flagReplaced) | selectFlag(version.WasStoredWhenRenamed, flagStoredWhenRenamed) |
 		selectFlag(version.IsRenamed, flagRenamed)
 	extended := version
-	if author := version.Author; author != nil && author.User == version.User && author.Site == version.Site {
+	if author := version.Author; author != nil && author.User == version.User && author.Site == version.Site && author.SaveTime == 0 {
 		flags |= flagOwnAuthor
 		extended = namespace.CopyVersion(version)
 		extended.Author = nil

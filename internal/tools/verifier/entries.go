@@ -214,6 +214,11 @@ func (v *Verifier) checkCopyability(ctx context.Context, path string, adopted *r
 	if err == nil {
 		err = v.checkListability(ctx, path, adopted.Key)
 	}
+	if err == nil && current.LastModified.Before(v.config.BackupInstant) && v.config.BackupListing.Omits(adopted.Key, current.VersionID) {
+		v.report(KindImport, path, "key %q was undeleted or rolled back during the backup, which may lack this file (%s): repeat the backup",
+			adopted.Key, bucketcopy.DescribeVersion(adopted.Key, adopted.VersionId))
+		return nil
+	}
 	if !isDeleted && (err != nil || current.VersionID == adopted.VersionId) {
 		return err
 	}

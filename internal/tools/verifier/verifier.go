@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sitefs/internal/replication/bucketcopy"
 	"sitefs/internal/replication/feed"
 	"sitefs/internal/storage/index"
 	"sitefs/internal/storage/kv"
@@ -48,6 +49,8 @@ type Config struct {
 	ChecksCopyability bool
 	// BackupInstant is set if that copy is a backup, which has ended.
 	BackupInstant time.Time
+	// BackupListing has the plain keys from before that backup copied them. It may be nil.
+	BackupListing bucketcopy.Listing
 	// OnFinding is called by one task at a time.
 	OnFinding func(stored.Finding)
 }

@@ -1,0 +1,37 @@
+package bucketcopy
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"sort"
+
+	"sitefs/internal/storage/record"
+)
+
+// Listing holds the entries of a manifest in a local file. It tells whether a version was current when that was written.
+type Listing []byte
+
+// ReadListing reads the manifest at path. An empty file gives nil.
+func ReadListing(path string) (Listing, error) {
+	manifest, err := os.ReadFile(path)
+	if err != nil || len(manifest) == 0 {
+		return nil, err
+	}
+	entries, hasHeader := bytes.CutPrefix(manifest, []byte(manifestHeader))
+	if !hasHeader || len(entries)%entryBytes != 0 {
+		return nil, fmt.Errorf("%w: %s is not the output of `sitefs copy-manifest`", record.ErrCorrupt, path)
+	}
+	return entries, nil
+}
+
+// Omits reports whether l is not nil and lacks the version versionID of key.
+func (l Listing) Omits(key, versionID string) bool {
+	entry := encodeEntry(hashText(key), hashText(versionID))
+	_, isFound := sort.Find(len(l)/entryBytes, func(index int) int { return bytes.Compare(entry[:], l[index*entryBytes:][:entryBytes]) })
+	return l != nil && !isFound
+}
+
+func encodeEntry(keyHash, versionHash truncatedHash) [entryBytes]byte {
+	return [entryBytes]byte(append(keyHash[:], versionHash[:]...))
+}
