@@ -12,9 +12,8 @@ func newBeginBackupCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "begin-backup NAME DIRECTORY",
 		Short: "Keep gc and gateways from deleting what a backup reads",
-		Long: `The script in docs/backup.md runs it. NAME identifies the backup's destination, and DIRECTORY holds at most the
-previous backup's manifest, as old-manifest. It receives the backup's instant, the pointer to its snapshot
-and listings of the plain keys. The hold lasts until end-backup, or for 30 days.`,
+		Long: `The script in docs/backup.md runs it. NAME identifies the backup's destination, and DIRECTORY must be empty.
+It receives the backup's instant and the pointer to its snapshot. The hold lasts until end-backup, or for 30 days.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			configuration, err := loadConfig(command)

@@ -27,7 +27,7 @@ func newVerifyCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.ReadsContent, "read-content", false, "download and hash every current file")
 	command.Flags().BoolVar(&options.ChecksCopyability, "for-copy", false, "also find the imported files that a copy of the bucket would lack")
 	command.Flags().TimeVar(&options.BackupInstant, "backup-instant", time.Time{}, []string{time.RFC3339}, "with --for-copy: the `time` that begin-backup has picked")
-	command.Flags().StringVar(&manifestPath, "backup-manifest", "", "with --backup-instant: the `file` first-manifest that begin-backup has written")
+	command.Flags().StringVar(&manifestPath, "backup-manifest", "", "with --backup-instant: the `file` that copy-manifest wrote before the plain keys were copied")
 	command.Flags().BoolVar(&repairs, "repair", false, "report the findings to the gateways, which restore what they have cached")
 	getTaskName := func([]string) (string, error) { return "verify", nil }
 	return newBucketCommand(command, getTaskName, func(c *bucketCommand, workspace *gateway.Workspace, _ []string) (err error) {

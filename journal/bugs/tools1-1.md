@@ -12,7 +12,7 @@
 
 ## Versions with one time
 
-- **Fix:** `begin-backup` compares the version ID of each plain key with the previous backup's manifest, and the script copies those that differ.
+- **Fix:** Before the copy, `copy-manifest` compares the version ID of each plain key with the previous backup's manifest, and the script copies those that differ.
 - **Cost:** one more listing of the bucket, and two manifests in memory, of 16 bytes for each key.
 - **Test:** `object_store/kms_backup_skips_rollback_with_equal_time.py`, which failed before.
 - **What remains:** by the code, such a rollback is still missed for a key with a newline, or if it happened during the previous backup, which reported it.

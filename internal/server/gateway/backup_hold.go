@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"sitefs/internal/platform"
-	"sitefs/internal/replication/bucketcopy"
 	"sitefs/internal/server/config"
 	"sitefs/internal/storage/backuphold"
 	"sitefs/internal/storage/index"
@@ -19,14 +17,10 @@ import (
 )
 
 const (
-	// The files that BeginBackup writes. docs/backup.md reads all but the first.
+	// The files that BeginBackup writes. docs/backup.md reads the last two.
 	backupHoldFileName    = "hold"
 	backupInstantFileName = "instant"
 	latestSnapshotKey     = index.SnapshotPrefix + "latest"
-	firstManifestFileName = "first-manifest"
-	changedKeysFileName   = "changed"
-	// oldManifestFileName is the manifest of the previous backup, which BeginBackup reads if it exists.
-	oldManifestFileName = "old-manifest"
 
 	// instantDelay puts the instant after a time that the store has rounded down to a second.
 	instantDelay = 2 * time.Second
@@ -35,7 +29,7 @@ const (
 )
 
 // BeginBackup protects the volume's present state from deletion until EndBackup, and returns an instant that is past on the
-// store's clock. It writes the hold, that instant, the pointer to its snapshot and the listings of the plain keys into outputDirectory.
+// store's clock. It writes the hold, that instant and the pointer to the snapshot of that instant into outputDirectory.
 func BeginBackup(ctx context.Context, configuration *config.Config, name, outputDirectory string) (instant time.Time, err error) {
 	hostName, err := os.Hostname()
 	if err != nil {
@@ -60,29 +54,7 @@ func BeginBackup(ctx context.Context, configuration *config.Config, name, output
 		}
 		return writeBackupFile(outputDirectory, backupInstantFileName, []byte(instant.UTC().Format(time.RFC3339)+"\n"))
 	})
-	if err != nil {
-		return instant, err
-	}
-	return instant, listPlainKeys(ctx, configuration, outputDirectory)
-}
-
-// listPlainKeys writes the manifest from before the copy, and the time and name of each key whose version the previous
-// backup lacks. Only version IDs show every rollback and every removal of a delete marker.
-func listPlainKeys(ctx context.Context, configuration *config.Config, directory string) error {
-	previous, err := bucketcopy.ReadListing(filepath.Join(directory, oldManifestFileName))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	var changedKeys []byte
-	_, err = WriteCopyManifest(ctx, configuration, filepath.Join(directory, firstManifestFileName), bucketcopy.ManifestWriter{OnKey: func(current objectstore.ObjectInfo) {
-		if previous.Omits(current.Key, current.VersionID) && !strings.Contains(current.Key, "\n") {
-			changedKeys = fmt.Appendf(changedKeys, "%s;%s\n", current.LastModified.UTC().Format(time.RFC3339Nano), current.Key)
-		}
-	}})
-	if err != nil {
-		return err
-	}
-	return writeBackupFile(directory, changedKeysFileName, changedKeys)
+	return instant, err
 }
 
 // pickInstant returns an instant after startTime, and saves the version of latestSnapshotKey that was current then. No hold keeps that version.
