@@ -12,3 +12,10 @@
   meant as another file. `access/slow_recreating_save_drops_revocation.py` failed without the fix.
 - **Undone:** The branch after a delete. A racing write to a named stream of the old file then went to the new one, instead of its conflict copy (`streams/racing_grant_drops_stream.py`), which is worse.
   So a file with an ACL of its own that is set only afterwards still misses a racing revocation. That half of the script is now the expected failure `access/recreating_save_with_own_acl_drops_revocation.py`.
+
+## A file with an ACL of its own
+
+- **Fix:** The new file stays another document, so a racing stream still goes to the old one. But it joins the old one's lineage, as a restored file does, and so gets its racing revocations. That needs format version 5.
+- **Cost:** a lineage row for each such file. A file that its user deletes and creates within 15 s gets racing revocations even if it is meant as another file.
+- **Test:** `access/recreating_save_with_own_acl_drops_revocation.py`, which failed before. `streams/racing_grant_drops_stream.py` still passes.
+- **What remains:** an application that sets an ACL which it read before the revocation, after that has arrived, grants the right again, as on Windows.

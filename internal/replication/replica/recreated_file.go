@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -25,7 +26,8 @@ func (t *Transaction) continueRecreatedFile(key namespace.Key, version *record.V
 	continued := merge.CopyMetadata(version.Metadata)
 	// A stored tombstone also has the changes that arrived while the new file was open.
 	hasUnseenChange := continued.Inheritance != nil && continued.Inheritance.ReplacedSecurityStamp != original.SecurityStamp
-	if hasUnseenChange || slices.ContainsFunc(original.AccessChanges, func(change *record.AccessChange) bool { return change.GetStamp() > tombstone.SaveTime }) {
+	hasUnseenChange = hasUnseenChange || slices.ContainsFunc(original.AccessChanges, func(change *record.AccessChange) bool { return change.GetStamp() > tombstone.SaveTime })
+	if hasUnseenChange {
 		continued = merge.Continue(continued, original)
 	}
 	parent, err := t.ResolveDirectoryDescriptor(key.DirectoryID)
@@ -40,7 +42,7 @@ func (t *Transaction) continueRecreatedFile(key namespace.Key, version *record.V
 	if !merge.HaveSameEntries(continued, original) {
 		// An application can still copy the DACL from its backup. Otherwise the new file is another document.
 		if !isInherited || tombstone.MovedTo == nil {
-			return nil, nil
+			return t.joinReplacedLineage(key, version.Metadata, original, hasUnseenChange), nil
 		}
 		continued.BranchId = continued.FileId
 	}
@@ -52,6 +54,21 @@ func (t *Transaction) continueRecreatedFile(key namespace.Key, version *record.V
 	continued.CopiedDocumentId, continued.WinnerDocumentId = original.CopiedDocumentId, original.WinnerDocumentId
 	version.Metadata, version.DocumentNames = continued, documentNames
 	return original, nil
+}
+
+// joinReplacedLineage returns the metadata from which created derives, a new document at key that gets the racing revocations
+// of original, as a restored file does. Its application can still set the old DACL. Below format version 5 it returns nil.
+func (t *Transaction) joinReplacedLineage(key namespace.Key, created, original *record.Metadata, hasUnseenChange bool) *record.Metadata {
+	if t.FormatVersion() < namespace.FormatVersion5 {
+		return nil
+	}
+	seen := original
+	if hasUnseenChange {
+		seen = nil
+	}
+	origin := merge.JoinLineage(created, merge.GetDocumentID(original), seen)
+	origin.Inheritance = cmp.Or(created.Inheritance, t.DescribeInheritance(key.DirectoryID, created, nil))
+	return origin
 }
 
 // separateInheritedDACL keeps the DACL that the new file of metadata has inherited from reaching the versions of original,
