@@ -48,6 +48,8 @@ func TestRules(t *testing.T) {
 			steps: "B:read, A:write 0 4, B:read, B:write 0 4, B:close, A:close", current: "BBBB", reported: "AAAA"},
 		"also if that device has unflushed writes of its own": {
 			steps: "B:read, B:write 1 2, A:read, A:write 0 4, B:read, B:write 0 4, B:close, A:close", current: "BBBB", reported: "AAAA"},
+		"or had loaded the file through another handle before those": {
+			steps: "B:write 1 2, A:read, A:write 0 4, B:read, B:write 0 4, B:close, A:close", current: "BBBB", reported: "AAAA"},
 		"a resize within queried appends cuts them": {
 			steps: "B:write 4 7, B:close, A:size, A:resize 6, A:close", current: "ooooBB", reported: "ooooBBB"},
 		"a resize within unknown appends keeps both": {steps: "B:write 4 7, B:close, A:resize 6, A:close", current: "oooo00", copies: "ooooBBB"},

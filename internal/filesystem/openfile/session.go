@@ -34,8 +34,8 @@ type Session struct {
 	hasRead    bool
 	// hasReadFirst is hasRead as of the first change.
 	hasReadFirst bool
-	// hasReadBeforeMerge means that a merge has followed a read, or a load while the session was clean. An editor may then
-	// hold an earlier content than the view, whatever the device has read since.
+	// hasReadBeforeMerge means that a merge has followed a read, or a load that no unflushed whole save has superseded. An
+	// editor may then hold an earlier content than the view, whatever the device has read since.
 	hasReadBeforeMerge bool
 	// hasReadView is set by Read, and so is hasReadSinceMerge until the view next takes in other writes.
 	hasReadView, hasReadSinceMerge bool
@@ -148,7 +148,8 @@ func (s *Session) mergeSource(source version, effects *Effects) {
 // copyMerge follows the change of the view by m.
 func (s *Session) copyMerge(m merge, effects *Effects) {
 	s.hasReadSinceMerge, s.isolated.hasMerged = false, true
-	s.hasReadBeforeMerge = s.hasReadBeforeMerge || s.hasReadView || s.hasRead && !s.IsDirty()
+	hasUnflushedSave := s.IsDirty() && !isPartialUpdate(s.isolated.written.countBytes(), s.GetContentSize())
+	s.hasReadBeforeMerge = s.hasReadBeforeMerge || s.hasReadView || s.hasRead && !hasUnflushedSave
 	for _, r := range m.listChangedRanges() {
 		if s.counter > 0 {
 			s.isolated.merged.addBounded(r)
