@@ -11,4 +11,6 @@
 
 - **Showed as:** at a load average over 100, 5 of 9 cells of `turns-while-traveling` had one notice too many in one run. Another run under that load passed.
 - **Cause:** by reading, the first office's load record reaches the third before the save only if the cell is slow. The device has then loaded two versions, which is a fourth ambiguous save where the test allows three. For text, the third office lacks the older content to compare.
-- **What remains:** no fix was tried, and the test is unchanged.
+- **Fix:** The notice now waits for the review that fetches the older version, so text gets none. A record without a hash that fits several stored versions proves nothing. Test: the last two cases of `late_records.txt`.
+- **Cost:** An outage that begins between the save and that fetch delays the notice.
+- **The test was wrong:** Four saves of that cell follow a load of two versions. It allowed three only because a late record hid one, which was the bug [travel-1](travel-1.md). It now allows four.

@@ -8,7 +8,7 @@ var (
 	// reloadedSaveCounts are saves by a device that has loaded two versions, which only a lock file or text tells apart.
 	reloadedSaveCounts = map[string]int{
 		"turns": 2, "turns-in-one-office": 2, "turns-large-file": 2, "turns-loading-80-percent": 2, "turns-with-drawing-open": 1,
-		"turns-with-scanner": 1, "turns-with-disposable-files": 2, "turns-after-crash": 1, "turns-while-traveling": 3, "turns-on-two-computers": 2,
+		"turns-with-scanner": 1, "turns-with-disposable-files": 2, "turns-after-crash": 1, "turns-while-traveling": 4, "turns-on-two-computers": 2,
 	}
 )
 
