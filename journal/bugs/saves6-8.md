@@ -10,4 +10,4 @@
 - **Later fix:** If the loaded version is not cached, it is fetched after the acknowledgement, also after an outage, and the editor's document becomes a conflict copy. The name then has the mix, and a restart before that fetch leaves no copy.
   The cost is that download. `TestStaleIncrementOfEvictedVersionKeepsItsDocument` failed before. After both a lock and a read of a change, the requests are a database's, so no copy is made.
   An increment without a lock gets that copy too if the colleague's version is not cached.
-- **Expected failure:** `open_files/stale_increment_after_lock_and_read_has_no_file.py` shows what remains.
+- **Later fix:** Writes that all start at the loaded end get that copy after a lock and a read too, since a database also writes its header. Test: `open_files/stale_increment_after_lock_and_read_has_no_file.py`, which failed before. No cost was measured.

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -19,18 +20,47 @@ func TestStaleIncrementOfEvictedVersionKeepsItsDocument(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startCluster(t, true)
 				c.runScript("A write g a*20000+edit*400; share f a*20000; A delete g; sync; " + test.beforeEviction + "; wait 1m")
-				g := c.gateways[1]
-				disks := g.disks.cloneAfterKill()
-				for _, name := range disks.files.FileNames() {
-					if strings.HasPrefix(name, "cache") {
-						require.NoError(t, disks.files.Remove(name))
-					}
-				}
-				g.restartFrom(disks)
+				evictCache(c.gateways[1])
 				c.runScript("sync; " + test.afterEviction)
 				c.runScript("B open h f write; B write-at h 20000 edit*400; B close h; wait 1m; B heal; wait 1m; sync")
 				c.runScript("B has-content a*20000+edit*400 => true; A has-content a*20000+edit*400 => true; A has-content theirs*30000 => true; conflicts => 2")
 			})
 		})
+	}
+}
+
+// evictCache restarts g without its cached content.
+func evictCache(g *gateway) {
+	disks := g.disks.cloneAfterKill()
+	for _, name := range disks.files.FileNames() {
+		if strings.HasPrefix(name, "cache") {
+			require.NoError(g.cluster.t, disks.files.Remove(name))
+		}
+	}
+	g.restartFrom(disks)
+}
+
+func TestLaterPatchesOfEvictedVersionUpdateItsCopy(t *testing.T) {
+	for name, test := range map[string]struct {
+		offset   int
+		expected string
+	}{
+		"increments": {20000, "a*10000+b*1200+c*8800+edit1*400+edit2*400+edit3*400"},
+		"in place":   {10000, "a*10000+edit1*400+edit2*400+edit3*400+c*8800"},
+	} {
+		for _, fault := range []string{"wait 1s", "B partition"} {
+			t.Run(name+", "+fault, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					c := startCluster(t, true)
+					c.runScript("A write g " + test.expected + "; share f a*10000+b*1200+c*8800; A delete g; sync; wait 1m")
+					evictCache(c.gateways[1])
+					c.runScript("sync; A read f; A write f theirs*30000; sync; B.viewer read f; " + fault)
+					for index := range 3 {
+						c.runScript(fmt.Sprintf("B open h f write; B write-at h %d edit%d*400; B close h; wait 20s", test.offset+400*index, index+1))
+					}
+					c.runScript("B heal; wait 1m; sync; A has-content " + test.expected + " => true; A has-content theirs*30000 => true; conflicts => 2")
+				})
+			})
+		}
 	}
 }

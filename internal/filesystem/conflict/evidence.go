@@ -15,7 +15,7 @@ type Evidence struct {
 
 	// IsOwnSave is set if the device wrote the whole version to this name, in this office.
 	IsOwnSave bool
-	// WasJudged is set if an earlier step of the device's save has moved the version here, and got the verdict on it.
+	// WasJudged is set if an earlier step of the device's save has moved the version here or made it, and got the verdict on its data.
 	WasJudged bool
 	// IsJudgedAgain is set if a later step of the operation gets its own verdict before the version loses its last name.
 	IsJudgedAgain bool
@@ -174,6 +174,8 @@ type PatchEvidence struct {
 	IsIncrement bool
 	// HasRead is set if the handle has read any of the version.
 	HasRead bool
+	// IsReadElsewhere is set if the device has read all of the written ranges through other handles.
+	IsReadElsewhere bool
 	// FollowsPatch is set if the device has updated the file in place since it last loaded it.
 	FollowsPatch bool
 	// IsBesideWriter is set if another device has saved the file while the handle was open.

@@ -108,21 +108,22 @@ func (t *transaction) compareOrDefer(check *saveCheck, request *comparison) (ori
 	}
 	if !request.isQuick() {
 		check.isComparisonDeferred = needsFetch || request.older.isKnown()
-		check.isReviewLocal = !needsFetch && request.older.isKnown()
+		check.mayReviewSpareNotice = request.older.isKnown() && (!needsFetch || t.volume.config.IsStoreReachable())
 		return origin, nil
 	}
 	request.isQuickUnpack = true
 	origin, err = t.getOrigin(request)
-	check.isReviewLocal = t.comparisons[request.key].isUnfinished
-	check.isComparisonDeferred = needsFetch && origin == conflict.OriginUnknown || check.isReviewLocal
+	isUnfinished, awaitsFetch := t.comparisons[request.key].isUnfinished, needsFetch && origin == conflict.OriginUnknown
+	check.isComparisonDeferred = awaitsFetch || isUnfinished
+	check.mayReviewSpareNotice = isUnfinished || awaitsFetch && request.older.isKnown() && t.volume.config.IsStoreReachable()
 	return origin, err
 }
 
 // leavesNoticeToReview reports whether the notice for the save can wait for a review that may spare it. That commits with the
-// save, needs no store, and has the same evidence.
+// save, and has the same evidence.
 func (check *saveCheck) leavesNoticeToReview() bool {
 	hasOwnRecord := check.found.isLocalAndOwn() && check.found.state == conflict.RecordBoth
-	return check.isReviewLocal && hasOwnRecord && check.Marks && check.Notice == conflict.NoticeVersion && check.rewritten == nil &&
+	return check.mayReviewSpareNotice && hasOwnRecord && check.Marks && check.Notice == conflict.NoticeVersion && check.rewritten == nil &&
 		!namespace.IsDisposable(check.key.Name, check.incoming)
 }
 

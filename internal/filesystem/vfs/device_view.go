@@ -110,8 +110,8 @@ func (check *saveCheck) listNextLayers(version *record.Version) []*record.ViewLa
 		written.add(size, math.MaxInt64)
 	}
 	last := &record.ViewLayer{Content: version.Content, DataSize: size, DataId: namespace.GetDataID(version), FollowsChanges: check.followsChanges()}
-	areChangesKept := check.Verdict != conflict.VerdictCurrent
-	if areChangesKept {
+	areChangesKept := check.Verdict != conflict.VerdictCurrent || check.followsViewCopy()
+	if areChangesKept && check.viewCopyLineID == 0 { // Otherwise the next patch needs the view.
 		written.add(0, math.MaxInt64)
 	}
 	var layers []*record.ViewLayer
@@ -146,23 +146,31 @@ func (check *saveCheck) followsChanges() bool {
 	return check.draft.IsLocked || check.evidence.Handle == conflict.HandleShared || check.origins[conflict.CompareReadRanges] == conflict.OriginNewer
 }
 
-// rebaseWrites returns the content of the save of check with its writes applied to view, or nil if that cannot be built from
-// the cache. It can fail like getOrigin.
-func (t *transaction) rebaseWrites(check *saveCheck, view deviceView) (*record.Content, error) {
+// describePatchedView applies the writes of check to view. isKnown is false if the result is not the device's document.
+func (check *saveCheck) describePatchedView(view deviceView) (patch patchedView, isKnown bool) {
 	if slices.ContainsFunc(view.layers, (*record.ViewLayer).GetFollowsChanges) { // The view is no version of the document.
-		return nil, nil
+		return patch, false
 	}
 	saved := getData(check.incoming)
 	written := decodeRanges(check.draft.OverwrittenRanges).clip(saved.size)
 	// The save may have set a size that changed nothing in the current version, but would cut the view.
 	if hasShrunk := saved.size < namespace.DataSize(check.draft.Base); !view.loaded.isKnown() || saved.size < view.getSize() && !hasShrunk {
-		return nil, nil
+		return patch, false
 	}
 	size := min(view.getSize(), saved.size)
 	if len(written) > 0 {
 		size = max(size, written[len(written)-1].end)
 	}
-	patch := patchedView{view, saved, written, size}
+	return patchedView{view, saved, written, size}, true
+}
+
+// rebaseWrites returns the content of the save of check with its writes applied to view, or nil if that cannot be built from
+// the cache. It can fail like getOrigin.
+func (t *transaction) rebaseWrites(check *saveCheck, view deviceView) (*record.Content, error) {
+	patch, isKnown := check.describePatchedView(view)
+	if !isKnown {
+		return nil, nil
+	}
 	request := &comparison{key: comparisonKey{savedID: check.incoming.SaveId, newerID: check.replaced.version.SaveId, isRebase: true}}
 	request.evaluate = func(ctx context.Context) comparisonResult {
 		content, err := t.volume.sealPatchedView(ctx, patch)

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -32,20 +33,11 @@ func (t *transaction) protectEvictedBase(check *saveCheck) {
 
 // copyStoredVersion is reviewSave for record.SaveReview.CopiesStoredVersion. A version that history lacks gets a notice.
 func (v *Volume) copyStoredVersion(ctx context.Context, review *record.SaveReview) error {
-	if !v.config.IsStoreReachable() {
-		return ErrUnavailable
+	stored, err := v.findStoredVersion(ctx, namespace.NewKey(review.DirectoryId, review.Replaced.Name), review.Replaced)
+	if err != nil {
+		return err
 	}
-	fetchContext, cancel := v.config.Runtime.WithTimeout(ctx, reviewFetchTimeout)
-	defer cancel()
-	replaced := review.Replaced
-	saves, err := v.config.History.ListSavesSince(fetchContext, namespace.NewKey(review.DirectoryId, replaced.Name), time.Unix(0, replaced.SaveTime).Add(-refreshInterval))
-	if err != nil && (ctx.Err() != nil || !v.config.IsStoreReachable()) {
-		return ErrUnavailable
-	}
-	index := slices.IndexFunc(saves, func(save *record.Version) bool { return namespace.GetDataID(save) == namespace.GetDataID(replaced) })
-	if index >= 0 {
-		replaced = saves[index]
-	}
+	replaced := cmp.Or(stored, review.Replaced)
 	return v.updateIn(review.DirectoryId, func(t *transaction) error {
 		t.PutLocal(makeReviewKey(review), nil)
 		t.onCommit(func() { v.config.Cache.Release(getRetainedContent(review)) })
@@ -53,6 +45,24 @@ func (v *Volume) copyStoredVersion(ctx context.Context, review *record.SaveRevie
 		if err != nil {
 			return err
 		}
-		return t.applyDecision(decideCollision(replaced, index < 0), replacement{client: decodeClient(review.Client), directoryID: directoryID, version: replaced})
+		return t.applyDecision(decideCollision(replaced, stored == nil), replacement{client: decodeClient(review.Client), directoryID: directoryID, version: replaced})
 	})
+}
+
+// findStoredVersion returns the save with the data of version in the history of key, or nil. It returns an error only if a
+// later attempt may succeed.
+func (v *Volume) findStoredVersion(ctx context.Context, key namespace.Key, version *record.Version) (*record.Version, error) {
+	if !v.config.IsStoreReachable() {
+		return nil, ErrUnavailable
+	}
+	fetchContext, cancel := v.config.Runtime.WithTimeout(ctx, reviewFetchTimeout)
+	defer cancel()
+	saves, err := v.config.History.ListSavesSince(fetchContext, key, time.Unix(0, version.SaveTime).Add(-refreshInterval))
+	if err != nil && (ctx.Err() != nil || !v.config.IsStoreReachable()) {
+		return nil, ErrUnavailable
+	}
+	if index := slices.IndexFunc(saves, func(save *record.Version) bool { return namespace.GetDataID(save) == namespace.GetDataID(version) }); index >= 0 {
+		return saves[index], nil
+	}
+	return nil, nil
 }

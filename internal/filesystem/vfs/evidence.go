@@ -51,12 +51,18 @@ type saveCheck struct {
 	origins map[conflict.Comparison]conflict.Origin
 	// isComparisonDeferred is set if the verdict was reached without the content, to save time.
 	isComparisonDeferred bool
-	// isReviewLocal is set if that comparison needs nothing from the store, and owesNotice if the notice then waits for it.
-	isReviewLocal, owesNotice bool
+	// mayReviewSpareNotice is set if that comparison can run at once, and owesNotice if the notice then waits for it.
+	mayReviewSpareNotice, owesNotice bool
 	// defersPredecessor is set if conflict.ComparePredecessor was too slow for the save, but suits a review.
 	defersPredecessor bool
 	// rebased, if not nil, is the content to save in place of that of incoming.
 	rebased *record.Content
+	// otherReads covers what the device has read of replaced through other handles, where no load accounts for that.
+	otherReads rangeSet
+	// isLoaderOpen is set if one of those handles has made the device's load of replaced, and is still open.
+	isLoaderOpen bool
+	// viewCopyLineID is record.LoadRecord.ViewCopyLineId for after the save.
+	viewCopyLineID uint64
 }
 
 // isPartial reports whether the save carries the data of the version that its handle has opened along.
@@ -283,6 +289,8 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 	check.isComparisonDeferred = check.isComparisonDeferred || check.dependsOnLostRecord()
 	if check.Rebases && err == nil {
 		check.rebased, err = t.rebaseWrites(check, check.getView())
+	} else if check.continuesViewCopy() && err == nil {
+		t.continueViewCopy(check)
 	}
 	return err
 }

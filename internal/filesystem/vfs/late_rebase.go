@@ -10,6 +10,7 @@ import (
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
+	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
 
@@ -27,10 +28,40 @@ type lateRebase struct {
 	replaced *record.Version
 }
 
-// scheduleLateRebase follows a failure to seal patch, which is the save of check.
+// followsViewCopy reports whether check patches the result of the device's last patch, whose document went to a conflict copy.
+func (check *saveCheck) followsViewCopy() bool {
+	loaded := check.found.Record
+	return loaded.GetViewCopyLineId() != 0 && check.found.isLocalAndOwn() && check.evidence.KeepsOtherBytes &&
+		loaded.UnloadedDataId == namespace.GetDataID(check.replaced.version)
+}
+
+// continuesViewCopy reports whether the writes of check belong in that copy. After a read they may build on the shown version.
+func (check *saveCheck) continuesViewCopy() bool {
+	patch := check.evidence.Patch
+	return check.followsViewCopy() && (patch.IsIncrement || !patch.HasRead && !patch.IsReadElsewhere && !patch.IsLocked)
+}
+
+// continueViewCopy takes the device's last patches from the save too, because the versions that they made may never be stored.
+func (t *transaction) continueViewCopy(check *saveCheck) {
+	patch, isKnown := check.describePatchedView(check.getView())
+	last := len(patch.view.layers) - 1
+	if !isKnown || last < 0 || patch.view.layers[last].Content == nil {
+		return
+	}
+	patch.written = joinRanges(patch.written, decodeRanges(patch.view.layers[last].Ranges)).clip(patch.size)
+	patch.view.layers = patch.view.layers[:last]
+	t.scheduleLateRebase(check, patch)
+}
+
+// scheduleLateRebase makes patch, which is the save of check, a conflict copy in the background. That supersedes the copy of the
+// device's previous patch.
 func (t *transaction) scheduleLateRebase(check *saveCheck, patch patchedView) {
 	v, version := t.volume, proto.CloneOf(check.incoming)
 	version.SaveId, version.Site = platform.NewID(v.config.Runtime), v.config.Replica.Site()
+	if version.LineId = version.SaveId; check.followsViewCopy() {
+		version.LineId = check.found.Record.ViewCopyLineId + 1
+	}
+	check.viewCopyLineID = version.LineId
 	task := lateRebase{patch: patch, key: check.key, replaced: check.replaced.version, kept: replacement{client: check.client, version: version, kind: replacesState}}
 	t.onCommit(func() {
 		v.config.Cache.Retain(patch.saved.content)
@@ -55,9 +86,16 @@ func (v *Volume) runLateRebase(ctx context.Context, task lateRebase) (err error)
 	if !v.config.IsStoreReachable() {
 		return ErrUnavailable
 	}
+	var own *record.LoadRecord
+	if err = v.read(func(view *replica.View) (err error) {
+		own, err = v.getOwnRecord(view, task.key, task.kept.client)
+		return err
+	}); err != nil || conflict.IsLaterInLine(own.GetViewCopyLineId(), task.kept.version.LineId) {
+		return err // The task of a later patch has these writes too.
+	}
 	patch := task.patch
 	if patch.view.loaded.content = v.config.Cache.ResolveAlias(patch.view.loaded.content); len(v.config.Cache.GetHash(patch.view.loaded.content)) > 0 {
-		patch.view.loaded, err = v.locateOlder(ctx, task.key, patch.view.loaded, task.replaced)
+		patch.view.loaded, _, err = v.locateOlder(ctx, task.key, patch.view.loaded, task.replaced)
 	}
 	patch.view.visitSources(patch.written.listGaps(0, patch.size), func(source contentPrefix, _ byteRange) {
 		if err == nil && source.isKnown() && !v.config.Cache.IsCached(source.content) {

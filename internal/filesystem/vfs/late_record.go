@@ -1,10 +1,13 @@
 package vfs
 
 import (
+	"context"
+
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
 
@@ -39,6 +42,42 @@ func (r deviceRecord) reliesOnFirstRead() bool {
 
 // dependsOnLateRecord reports whether a late record could change the verdict on the save.
 func (check *saveCheck) dependsOnLateRecord() bool {
-	return check.found.reliesOnFirstRead() && !check.isPartial() && !isWrittenBy(check.replaced.version, check.client) &&
+	return check.found.reliesOnFirstRead() && !isWrittenBy(check.replaced.version, check.client) &&
 		check.decideWithRecord(conflict.RecordBoth) != conflict.VerdictCurrent
+}
+
+// resolveLateReview returns a copy of review with the versions to compare, now that a late record has arrived. A partial
+// save may have been the start of a whole one, so the shown version stands for it. isReplacedLost is set if the content of the
+// replaced version is neither retained nor in history.
+func (v *Volume) resolveLateReview(ctx context.Context, review *record.SaveReview) (resolved *record.SaveReview, isReplacedLost bool, err error) {
+	resolved = proto.CloneOf(review)
+	var key namespace.Key
+	err = v.read(func(view *replica.View) error {
+		key = namespace.NewKey(view.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)
+		shown, err := view.Lookup(key)
+		if review.IsPartial && namespace.IsLive(shown.Version) {
+			resolved.Saved = shown.Version
+		}
+		return err
+	})
+	if err != nil || !isDelayedFirstEdit(review) {
+		return resolved, false, err
+	}
+	stored, err := v.findStoredVersion(ctx, key, review.Replaced)
+	if stored != nil {
+		resolved.Replaced = stored
+	}
+	return resolved, stored == nil, err
+}
+
+// amendPartialSave adds the previous version of amended, the record that review was judged by, to the record of the device's
+// last save. Its editor may yet write the rest of that version.
+func (t *transaction) amendPartialSave(review *record.SaveReview, amended *record.LoadRecord) error {
+	key, client := namespace.NewKey(t.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name), decodeClient(review.Client)
+	own, err := getRecord[record.LoadRecord](t.View, makeLoadKey(key, client))
+	if isRecordOfWholeSave(own) {
+		own.Previous, own.PreviousStreamBytes, own.UnloadedDataId, own.HasLayers = amended.Previous, amended.PreviousStreamBytes, getRecordDataID(own), true
+		t.putRecord(makeLoadKey(key, client), own)
+	}
+	return err
 }

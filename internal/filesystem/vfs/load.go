@@ -292,7 +292,7 @@ func (h *fileHandle) planRepeatedLoad(plan *readPlan, own *record.LoadRecord, so
 	if plan.loaded == nil {
 		plan.loaded, plan.countsLoad = proto.CloneOf(own), true
 	}
-	plan.loaded.IsLoadedTwice, plan.loaded.ReaderId, plan.loaded.UnloadedRanges = own.ReaderId != 0, readerID, nil
+	plan.loaded.IsLoadedTwice, plan.loaded.ReaderId = own.ReaderId != 0, readerID
 }
 
 func (h *fileHandle) getReaderID() uint64 {
@@ -339,6 +339,9 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 		plan.isLargestRead = true
 		if !found.Record.GetMayBeOtherDocument() {
 			setPrevious(plan.loaded, found.Record)
+		}
+		if found.Record.GetPartialReadSaveId() == source.version.SaveId {
+			plan.loaded.PartialReadSaveId, plan.loaded.PartialReadRanges = source.version.SaveId, found.Record.PartialReadRanges
 		}
 	case effect == conflict.ReadEndsLine && found.Record != nil:
 		plan.loaded = proto.CloneOf(found.Record)

@@ -292,9 +292,9 @@ func locateRecord(view *replica.View, key namespace.Key, client Client, loaded *
 		loaded = proto.CloneOf(loaded)
 		loaded.Layers, loaded.HasLayers, loaded.Series = nil, false, nil
 	}
-	if loaded.Predecessor != nil || loaded.UnloadedRanges != nil {
+	if loaded.Predecessor != nil || loaded.UnloadedRanges != nil || loaded.PartialReadRanges != nil {
 		loaded = proto.CloneOf(loaded)
-		loaded.Predecessor, loaded.UnloadedRanges = nil, nil
+		loaded.Predecessor, loaded.UnloadedRanges, loaded.PartialReadRanges = nil, nil, nil
 	}
 	return &record.LocatedLoadRecord{
 		DirectoryId: key.DirectoryID, PathHash: listPathHashes(view, key.DirectoryID)[0], Name: key.Name, ClientGuid: client.GUID[:], Record: loaded,

@@ -41,14 +41,15 @@ func (h *fileHandle) keepMixedSaves(ctx context.Context) error {
 // handle has read only unchanged bytes. It can fail like getOrigin.
 func (t *transaction) keepUnrebasedPatch(check *saveCheck) error {
 	origin, isCompared := check.origins[conflict.CompareWrittenRanges]
-	isUncachedIncrement := isCompared && origin == conflict.OriginUnknown && check.evidence.Patch.IsIncrement && !check.evidence.Patch.IsLocked
-	isStalePatch := check.Verdict == conflict.VerdictDiverged && (origin == conflict.OriginOlder || isUncachedIncrement)
-	if !isStalePatch || check.Rebases || check.rebased != nil || check.evidence.Patch.IsBesideWriter {
+	patch := check.evidence.Patch
+	isUncachedPatch := isCompared && origin == conflict.OriginUnknown && !patch.IsLocked && (patch.IsIncrement || !patch.HasRead && !patch.IsReadElsewhere)
+	isStalePatch := check.Verdict == conflict.VerdictDiverged && (origin == conflict.OriginOlder || isUncachedPatch)
+	if !isStalePatch || check.Rebases || check.rebased != nil || patch.IsBesideWriter {
 		return nil
 	}
 	// Writers that lock share one document, unless one adds an increment to the end that it has loaded.
 	isIncrement := len(decodeRanges(check.draft.OverwrittenRanges).subtract(rangeSet{{0, check.getView().getSize()}})) > 0
-	if check.evidence.Patch.IsLocked && (!isIncrement || check.origins[conflict.CompareReadRanges] == conflict.OriginNewer) {
+	if patch.IsLocked && !patch.IsIncrement && (!isIncrement || check.origins[conflict.CompareReadRanges] == conflict.OriginNewer) {
 		return nil
 	}
 	content, err := t.rebaseWrites(check, check.getView())
@@ -61,7 +62,7 @@ func (t *transaction) keepUnrebasedPatch(check *saveCheck) error {
 	if origin, err := t.getOrigin(&comparison{key: key, saved: getData(version), newer: getData(check.incoming)}); err != nil || origin == conflict.OriginNewer {
 		return err // The patch has covered every change, so the name has this document.
 	}
-	if check.origins[conflict.CompareReadPages] == conflict.OriginOlder { // The program may have no such document.
+	if check.origins[conflict.CompareReadPages] == conflict.OriginOlder && patch.HasRead { // The program may have no such document.
 		detail := fmt.Sprintf("a partial write met a newer version; the gateway keeps the loaded version with that write, %d bytes, for recovery", namespace.DataSize(version))
 		t.addCutOffSave(&record.Draft{Id: version.SaveId, DirectoryId: check.key.DirectoryID, Version: version}, version.User, detail)
 		return nil

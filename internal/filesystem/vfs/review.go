@@ -46,10 +46,15 @@ func (v *Volume) loadReviews() error {
 // getRetainedContent returns nil for the delayed review of a first edit, which is too common to hold up a collection. What
 // that has replaced is stored, and is a handoff version, which only an administrator's release deletes so soon.
 func getRetainedContent(review *record.SaveReview) *record.Content {
-	if review.IsDelayed && review.NamesReplaced && review.Record.GetIsFirstRead() {
+	if isDelayedFirstEdit(review) {
 		return nil
 	}
 	return review.Replaced.Content
+}
+
+// isDelayedFirstEdit reports whether review is or was delayed, and only a first read supports its save.
+func isDelayedFirstEdit(review *record.SaveReview) bool {
+	return (review.IsDelayed || review.Time != 0) && review.NamesReplaced && review.Record.GetIsFirstRead()
 }
 
 func (v *Volume) queueReview(review *record.SaveReview) {
@@ -81,14 +86,15 @@ func (t *transaction) scheduleReview(check *saveCheck, saveID uint64) {
 		Saved: &record.Version{Content: check.incoming.Content, Streams: check.incoming.Streams}, Replaced: check.replaced.version,
 		Record: found.Record, IsSameDevice: found.IsSameDevice, IsSameSite: found.IsSameSite, NamesReplaced: found.NamesCurrentVersion,
 		IsLockCurrent: evidence.Lock == conflict.LockCurrent, WasCurrent: check.Verdict == conflict.VerdictCurrent || check.owesNotice,
+		IsPartial: check.isPartial(),
 	}
 	review.PathHashes = listPathHashes(t.View, check.key.DirectoryID)
 	t.putReview(review)
 }
 
-// needsDelayedReview excludes local content, which would occupy the journal for maxRecordDelay.
+// needsDelayedReview excludes local content that the review retains, which would occupy the journal for maxRecordDelay.
 func needsDelayedReview(found deviceRecord, replaced *record.Version) bool {
-	return (found.state == conflict.RecordNone || found.reliesOnFirstRead()) && replaced.Content.GetLocalId() == 0
+	return found.state == conflict.RecordNone && replaced.Content.GetLocalId() == 0 || found.reliesOnFirstRead()
 }
 
 func (t *transaction) putReview(review *record.SaveReview) {
@@ -100,7 +106,7 @@ func makeSuspendedPrefix(key namespace.Key, user string) []byte {
 	return makeLocalKey(suspendedTable, key.DirectoryID, key.Name, user)
 }
 
-// suspendReview keeps review for resumeReviews. The save's mark retains the replaced version as long as the file exists.
+// suspendReview keeps review for resumeReviews. The save's mark, or else the handoff period, retains the replaced version.
 func (t *transaction) suspendReview(review *record.SaveReview) {
 	suspended := proto.CloneOf(review)
 	suspended.Time = t.volume.now().UnixNano()
@@ -160,6 +166,13 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 	if err != nil {
 		return err
 	}
+	hasLateRecord := found.state == conflict.RecordBoth && review.Record.GetIsFirstRead() && review.Record.Previous == nil
+	compared, isReplacedLost := review, false
+	if hasLateRecord {
+		if compared, isReplacedLost, err = v.resolveLateReview(ctx, review); err != nil {
+			return err
+		}
+	}
 	var unrecorded *record.Version
 	if found.state == conflict.RecordCurrent && found.Record.GetMayFollowLostRecord() {
 		if unrecorded, err = v.findVersionBeforeRestart(ctx, review); err != nil {
@@ -182,12 +195,15 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 	}
 	decision := conflict.Decide(evidence, func(kind conflict.Comparison) (origin conflict.Origin) {
 		if err == nil {
-			origin, err = v.compareReviewed(ctx, review, found, kind)
+			origin, err = v.compareReviewed(ctx, compared, found, kind)
 		}
 		return origin
 	})
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
+	}
+	if isReplacedLost {
+		decision.Verdict = min(decision.Verdict, conflict.VerdictAmbiguous)
 	}
 	// No sync is needed, because a crash repeats the review.
 	return v.updateIn(review.DirectoryId, func(t *transaction) error {
@@ -197,8 +213,13 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 			delayed := proto.CloneOf(review)
 			delayed.IsDelayed, delayed.WasCurrent = true, review.WasCurrent && decision.Verdict == conflict.VerdictCurrent
 			t.putReview(delayed)
-		} else if review.IsDelayed && !review.WasCurrent && found.state == conflict.RecordNone && decision.Verdict != conflict.VerdictDiverged {
+		} else if lacksRecord := !review.WasCurrent && found.state == conflict.RecordNone || found.reliesOnFirstRead(); review.IsDelayed && lacksRecord && decision.Verdict != conflict.VerdictDiverged {
 			t.suspendReview(review)
+		}
+		if hasLateRecord && review.IsPartial && decision.Verdict == conflict.VerdictCurrent {
+			if err := t.amendPartialSave(review, found.Record); err != nil {
+				return err
+			}
 		}
 		if hasNotice := !review.WasCurrent && unrecorded == nil; hasNotice && decision.Verdict == conflict.VerdictAmbiguous {
 			return nil
@@ -207,7 +228,7 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 		if err != nil {
 			return err
 		}
-		return t.applyDecision(decision, replacement{client: client, directoryID: directoryID, version: review.Replaced})
+		return t.applyDecision(decision, replacement{client: client, directoryID: directoryID, version: compared.Replaced})
 	})
 }
 
@@ -221,14 +242,20 @@ func (v *Volume) compareReviewed(ctx context.Context, review *record.SaveReview,
 		})
 		return v.evaluateComparison(ctx, request).origin, err
 	}
+	var isGuess bool
 	if kind == conflict.CompareEqualToCurrent {
 		request.older = contentPrefix{}
 	} else if found.state == conflict.RecordBoth {
-		if err := v.fetchCompared(ctx, review, request); err != nil {
+		var err error
+		if isGuess, err = v.fetchCompared(ctx, review, request); err != nil {
 			return conflict.OriginUnknown, err
 		}
 	}
-	return v.findOrigin(ctx, request), nil
+	origin := v.findOrigin(ctx, request)
+	if isGuess && origin.HoldsChanges() { // The changes since one version say nothing about those since another.
+		return conflict.OriginLikelyNewer, nil
+	}
+	return origin, nil
 }
 
 // selectReviewedRecord selects the device's record again. The save has changed the local records, so of

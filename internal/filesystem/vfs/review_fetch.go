@@ -33,53 +33,55 @@ func (v *Volume) needsFetch(view *replica.View, request *comparison) (bool, erro
 }
 
 // fetchCompared caches the versions that request, which is for review, compares its save with. It returns an error only if
-// a later attempt may succeed. After any other failure the content shows nothing.
-func (v *Volume) fetchCompared(ctx context.Context, review *record.SaveReview, request *comparison) error {
+// a later attempt may succeed. After any other failure the content shows nothing. isGuess is that of locateOlder.
+func (v *Volume) fetchCompared(ctx context.Context, review *record.SaveReview, request *comparison) (isGuess bool, err error) {
 	var key namespace.Key
 	var needsFetch bool
-	err := v.read(func(view *replica.View) (err error) {
+	err = v.read(func(view *replica.View) (err error) {
 		key = namespace.NewKey(view.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)
 		needsFetch, err = v.needsFetch(view, request)
 		return err
 	})
 	if err != nil || !needsFetch {
-		return err
+		return false, err
 	}
 	if !v.config.IsStoreReachable() {
-		return ErrUnavailable
+		return false, ErrUnavailable
 	}
 	ctx, cancel := v.config.Runtime.WithTimeout(ctx, reviewFetchTimeout)
 	defer cancel()
-	if request.older, err = v.locateOlder(ctx, key, request.older, review.Replaced); err == nil && request.older.isKnown() {
+	if request.older, isGuess, err = v.locateOlder(ctx, key, request.older, review.Replaced); err == nil && request.older.isKnown() {
 		if err = v.fetchWithin(ctx, request.older.content, reviewFetchTimeout); err == nil {
 			err = v.fetchWithin(ctx, request.newer.content, reviewFetchTimeout)
 		}
 	}
 	if err != nil && !v.config.IsStoreReachable() {
-		return ErrUnavailable
+		return false, ErrUnavailable
 	}
 	if err != nil {
 		v.config.Logger.Debug("cannot fetch the versions to compare a save with", "name", key.Name, "error", err)
 	}
-	return nil
+	return isGuess, nil
 }
 
 // locateOlder returns older with its location, which a load record from the bucket lacks. If the record of older was lost, it
-// returns the predecessor of replaced. The result is unknown if the history of key has no such version.
-func (v *Volume) locateOlder(ctx context.Context, key namespace.Key, older contentPrefix, replaced *record.Version) (contentPrefix, error) {
+// returns the predecessor of replaced. The result is unknown if the history of key has no such version. isGuess is set if the
+// device may have another version instead.
+func (v *Volume) locateOlder(ctx context.Context, key namespace.Key, older contentPrefix, replaced *record.Version) (located contentPrefix, isGuess bool, err error) {
 	if older.isKnown() && (older.content.Location != nil || v.config.Cache.IsCached(older.content)) {
-		return older, nil
+		return older, false, nil
 	}
 	saves, err := v.config.History.ListSavesSince(ctx, key, v.now().Add(-recordLifetime))
 	hash := v.config.Cache.GetHash(older.content)
-	index := slices.IndexFunc(saves, func(save *record.Version) bool {
+	saves = slices.DeleteFunc(saves, func(save *record.Version) bool {
 		if len(hash) > 0 {
-			return bytes.Equal(save.Content.GetHash(), hash)
+			return !bytes.Equal(save.Content.GetHash(), hash)
 		}
-		return save.SaveTime < replaced.SaveTime && !v.haveSameData(save, replaced) && (!older.isKnown() || save.Content.GetSize() == older.content.Size)
+		return save.SaveTime >= replaced.SaveTime || v.haveSameData(save, replaced) || older.isKnown() && save.Content.GetSize() != older.content.Size
 	})
-	if index < 0 || namespace.DataSize(saves[index]) > maxReviewFetchBytes {
-		return contentPrefix{}, err
+	if len(saves) == 0 || namespace.DataSize(saves[0]) > maxReviewFetchBytes {
+		return contentPrefix{}, false, err
 	}
-	return getData(saves[index]), err
+	isGuess = !older.isKnown() || slices.ContainsFunc(saves, func(save *record.Version) bool { return !v.haveSameData(save, saves[0]) })
+	return getData(saves[0]), isGuess, err
 }

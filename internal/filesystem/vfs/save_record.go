@@ -47,6 +47,7 @@ func (t *transaction) recordSave(check *saveCheck, version *record.Version, visi
 			return err
 		}
 	}
+	saved.ViewCopyLineId = check.viewCopyLineID
 	if check.draft == nil {
 		t.markMovedAside(check, saved)
 	}

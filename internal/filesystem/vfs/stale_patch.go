@@ -71,6 +71,7 @@ func (t *transaction) describeWrites(check *saveCheck) (err error) {
 	if check.isRewrite && check.series != nil {
 		evidence.HasUnwrittenBytes = draft.KeptBytes > 0 && countUnwrittenBytes(check.series) > 0
 	}
+	t.volume.describeOtherReads(check)
 	evidence.Patch = conflict.PatchEvidence{
 		OverwritesData: overwritesData(draft, size), IsLocked: draft.IsLocked, FollowsPatch: check.found.Record.GetUnloadedDataId() != 0,
 		IsBesideWriter:     draft.FirstBase != nil && !t.volume.haveSameData(draft.FirstBase, check.getOriginal()),
@@ -79,7 +80,9 @@ func (t *transaction) describeWrites(check *saveCheck) (err error) {
 		OverwritesUnloadedData: len(check.listUnloadedWrites()) > 0,
 		OverwritesUnreadData:   len(listUnreadRanges(draft).clip(size)) > 0,
 		IsLocalVersion:         t.volume.isLocalVersion(check.found, cmp.Or(draft.FirstBase, check.getOriginal())),
+		IsReadElsewhere:        len(written) > 0 && len(written.subtract(check.otherReads)) == 0,
 	}
+	evidence.WasJudged = evidence.WasJudged || check.followsViewCopy()
 	if evidence.Patch.IsLocalVersion && evidence.Patch.OverwritesUnreadData && check.isPartial() && check.found.state == conflict.RecordOther {
 		overwritesRemoteChange, err := t.overwritesRemoteChange(check)
 		evidence.Patch.IsLocalVersion = !overwritesRemoteChange

@@ -13,36 +13,47 @@ import (
 
 // A read of half a file is a load. This file keeps track of the rest, which the device knows only from an earlier version.
 
-// recordUnloadedRanges sets or reduces record.LoadRecord.UnloadedRanges when the handle closes.
+// recordUnloadedRanges adds the handle's reads to the device's load record when it closes.
 func (h *fileHandle) recordUnloadedRanges() {
 	h.node.mu.Lock()
-	var gaps rangeSet
-	var isLoad bool
-	saveID, readerID, read := h.reads.saveID, h.reads.readerID, slices.Clone(h.reads.delivered)
-	if source := h.getSnapshot(); h.reads.hasStarted && source != nil && source.version.GetSaveId() == saveID {
-		size := namespace.DataSize(source.version)
-		gaps, isLoad = read.listGaps(0, size), read.countBytes() >= conflict.GetLoadBytes(size, 0)
+	var version *record.Version
+	readerID, read := h.reads.readerID, slices.Clone(h.reads.delivered)
+	if source := h.getSnapshot(); h.reads.hasStarted && source != nil && source.version.GetSaveId() == h.reads.saveID {
+		version = source.version
 	}
 	h.node.mu.Unlock()
-	if len(gaps) == 0 || len(read) == 0 {
+	if version == nil || len(read) == 0 {
 		return
 	}
 	// findUpdate returns the device's next record, or nil if that is unchanged.
 	findUpdate := func(view *replica.View) (*record.LoadRecord, error) {
 		loaded, err := h.volume.getOwnRecord(view, h.node.getKey(view), h.client)
-		if loaded.GetSaveId() != saveID {
+		if loaded == nil {
 			return nil, err
 		}
-		unloaded := decodeRanges(loaded.UnloadedRanges).subtract(read)
-		if isLoad && isOfOnlyLoad(loaded) && loaded.ReaderId == readerID {
-			unloaded = gaps
+		size, earlier := namespace.DataSize(version), listPartialReads(loaded, version)
+		isLoad, all := read.countBytes() >= conflict.GetLoadBytes(size, 0), joinRanges(earlier, read)
+		unloaded, partial := decodeRanges(loaded.UnloadedRanges), earlier
+		switch {
+		case loaded.SaveId != version.SaveId:
+			if !isLoad && loaded.SaveTime < version.SaveTime && !h.volume.namesVersion(loaded, version) {
+				partial = all
+			}
+		case isLoad && isOfOnlyLoad(loaded) && loaded.ReaderId == readerID:
+			unloaded = all.listGaps(0, size)
+		case len(unloaded) == 0 && isOfOnlyLoad(loaded) && h.node.hasOpenReader(loaded.ReaderId):
+			partial = all
+		default:
+			unloaded = unloaded.subtract(read)
 		}
-		bounds := encodeRanges(unloaded[:min(len(unloaded), maxRecordedRangeCount)])
-		if slices.Equal(bounds, loaded.UnloadedRanges) {
+		bounds, hasNewPartialRead := encodeRecordedRanges(unloaded), !slices.Equal(encodeRecordedRanges(partial), encodeRecordedRanges(earlier))
+		if slices.Equal(bounds, loaded.UnloadedRanges) && !hasNewPartialRead {
 			return nil, nil
 		}
 		loaded = proto.CloneOf(loaded)
-		loaded.UnloadedRanges = bounds
+		if loaded.UnloadedRanges = bounds; hasNewPartialRead {
+			loaded.PartialReadSaveId, loaded.PartialReadRanges = version.SaveId, encodeRecordedRanges(partial)
+		}
 		return loaded, nil
 	}
 	var updated *record.LoadRecord
@@ -62,23 +73,70 @@ func (h *fileHandle) recordUnloadedRanges() {
 	})
 }
 
+func encodeRecordedRanges(ranges rangeSet) []int64 {
+	return encodeRanges(ranges[:min(len(ranges), maxRecordedRangeCount)])
+}
+
+func joinRanges(a, b rangeSet) rangeSet {
+	return decodeRanges(slices.Concat(encodeRanges(a), encodeRanges(b)))
+}
+
+// listPartialReads returns record.LoadRecord.PartialReadRanges if loaded, which may be nil, has them for version.
+func listPartialReads(loaded *record.LoadRecord, version *record.Version) rangeSet {
+	if loaded.GetPartialReadSaveId() != version.SaveId {
+		return nil
+	}
+	return decodeRanges(loaded.GetPartialReadRanges())
+}
+
+// hasOpenReader reports whether an open handle of the file has readProgress.readerID.
+func (n *node) hasOpenReader(readerID uint64) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.reads.readerID == readerID })
+}
+
+// describeOtherReads sets saveCheck.otherReads and saveCheck.isLoaderOpen.
+func (v *Volume) describeOtherReads(check *saveCheck) {
+	version, loaded := check.replaced.version, check.found.Record
+	if check.found.isLocalAndOwn() {
+		check.otherReads = listPartialReads(loaded, version)
+	}
+	file := v.findFile(check.key)
+	if file == nil {
+		return
+	}
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	for _, h := range file.handles {
+		if !h.client.isSameDevice(check.client) || !h.reads.hasStarted || h.reads.saveID != version.SaveId || h.hasWritten {
+			continue
+		}
+		isLoad := h.reads.delivered.countBytes() >= conflict.GetLoadBytes(namespace.DataSize(version), 0)
+		if isScan := isLoad && !check.found.NamesCurrentVersion; !isScan {
+			check.otherReads = joinRanges(check.otherReads, h.reads.delivered)
+			check.isLoaderOpen = check.isLoaderOpen || isLoad && h.reads.readerID == loaded.GetReaderId()
+		}
+	}
+}
+
 // isOfOnlyLoad reports whether loaded, which may be nil, is of a device with an earlier version and one load of a later.
 func isOfOnlyLoad(loaded *record.LoadRecord) bool {
 	return loaded.GetPrevious() != nil && loaded.ReaderId != 0 && !loaded.IsLoadedTwice && loaded.UnloadedDataId == 0 && loaded.ScannedDataId == 0
 }
 
 // listUnloadedRanges returns the parts of the replaced version that the device has left out of its load, and has not read
-// through the handle of check. It returns nil if those are unknown.
+// otherwise. It returns nil if those are unknown.
 func (check *saveCheck) listUnloadedRanges() rangeSet {
 	found := check.found
 	if found.state != conflict.RecordBoth || !found.NamesCurrentVersion || !found.isLocalAndOwn() {
 		return nil
 	}
 	unloaded, read := decodeRanges(found.Record.UnloadedRanges), decodeRanges(check.draft.ReadRanges)
-	if size := namespace.DataSize(check.replaced.version); isOfOnlyLoad(found.Record) && read.countBytes() >= conflict.GetLoadBytes(size, 0) {
-		unloaded = rangeSet{{0, size}} // That load is the handle's own.
+	if size := namespace.DataSize(check.replaced.version); isOfOnlyLoad(found.Record) && (check.isLoaderOpen || read.countBytes() >= conflict.GetLoadBytes(size, 0)) {
+		unloaded = rangeSet{{0, size}} // No close has recorded that load yet.
 	}
-	return unloaded.subtract(read)
+	return unloaded.subtract(read).subtract(check.otherReads)
 }
 
 // listUnloadedWrites returns what check overwrites of listUnloadedRanges.
@@ -92,6 +150,5 @@ func (check *saveCheck) encodeNextUnloadedRanges() []int64 {
 	if check.draft == nil || check.replaced == nil {
 		return nil
 	}
-	unloaded := check.listUnloadedRanges().subtract(decodeRanges(check.draft.OverwrittenRanges))
-	return encodeRanges(unloaded[:min(len(unloaded), maxRecordedRangeCount)])
+	return encodeRecordedRanges(check.listUnloadedRanges().subtract(decodeRanges(check.draft.OverwrittenRanges)))
 }

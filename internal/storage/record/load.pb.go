@@ -108,9 +108,15 @@ type LoadRecord struct {
 	// there is none or it is unknown. It stays in this office.
 	UnloadedRanges []int64 `protobuf:"varint,170,rep,packed,name=unloaded_ranges,json=unloadedRanges,proto3" json:"unloaded_ranges,omitempty"`
 	// A read has made this record while the office knew no other of the device. One from another office may still arrive.
-	IsFirstRead   bool `protobuf:"varint,171,opt,name=is_first_read,json=isFirstRead,proto3" json:"is_first_read,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFirstRead bool `protobuf:"varint,171,opt,name=is_first_read,json=isFirstRead,proto3" json:"is_first_read,omitempty"`
+	// The start and end offsets that the device has read of the version with partial_read_save_id, through closed handles,
+	// before a load of that version had set unloaded_ranges. It stays in this office.
+	PartialReadRanges []int64 `protobuf:"varint,210,rep,packed,name=partial_read_ranges,json=partialReadRanges,proto3" json:"partial_read_ranges,omitempty"`
+	PartialReadSaveId uint64  `protobuf:"fixed64,211,opt,name=partial_read_save_id,json=partialReadSaveId,proto3" json:"partial_read_save_id,omitempty"`
+	// With unloaded_data_id: the Version.line_id of the conflict copy that has the device's view, or 0 if none has.
+	ViewCopyLineId uint64 `protobuf:"fixed64,212,opt,name=view_copy_line_id,json=viewCopyLineId,proto3" json:"view_copy_line_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LoadRecord) Reset() {
@@ -442,6 +448,27 @@ func (x *LoadRecord) GetIsFirstRead() bool {
 		return x.IsFirstRead
 	}
 	return false
+}
+
+func (x *LoadRecord) GetPartialReadRanges() []int64 {
+	if x != nil {
+		return x.PartialReadRanges
+	}
+	return nil
+}
+
+func (x *LoadRecord) GetPartialReadSaveId() uint64 {
+	if x != nil {
+		return x.PartialReadSaveId
+	}
+	return 0
+}
+
+func (x *LoadRecord) GetViewCopyLineId() uint64 {
+	if x != nil {
+		return x.ViewCopyLineId
+	}
+	return 0
 }
 
 // ViewLayer holds ranges in which a device has the bytes of content, and not those that it has loaded.
@@ -1050,7 +1077,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\x86\x0e\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\x95\x0f\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -1101,7 +1128,10 @@ const file_load_proto_rawDesc = "" +
 	"replacedAt\x120\n" +
 	"\x14has_unlisted_version\x18x \x01(\bR\x12hasUnlistedVersion\x12(\n" +
 	"\x0funloaded_ranges\x18\xaa\x01 \x03(\x03R\x0eunloadedRanges\x12#\n" +
-	"\ris_first_read\x18\xab\x01 \x01(\bR\visFirstReadJ\x04\b\x03\x10\x04\"\x83\x02\n" +
+	"\ris_first_read\x18\xab\x01 \x01(\bR\visFirstRead\x12/\n" +
+	"\x13partial_read_ranges\x18\xd2\x01 \x03(\x03R\x11partialReadRanges\x120\n" +
+	"\x14partial_read_save_id\x18\xd3\x01 \x01(\x06R\x11partialReadSaveId\x12*\n" +
+	"\x11view_copy_line_id\x18\xd4\x01 \x01(\x06R\x0eviewCopyLineIdJ\x04\b\x03\x10\x04\"\x83\x02\n" +
 	"\tViewLayer\x120\n" +
 	"\acontent\x18\x01 \x01(\v2\x16.sitefs.record.ContentR\acontent\x12\x1b\n" +
 	"\tdata_size\x18\x02 \x01(\x03R\bdataSize\x12\x16\n" +

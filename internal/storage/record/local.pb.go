@@ -867,7 +867,9 @@ type SaveReview struct {
 	// The save has diverged from replaced, whose content is no longer on this gateway. Its stored form needs a conflict copy.
 	CopiesStoredVersion bool `protobuf:"varint,170,opt,name=copies_stored_version,json=copiesStoredVersion,proto3" json:"copies_stored_version,omitempty"`
 	// The save needs the report of an unproven save, unless it holds the changes of replaced since record.predecessor.
-	IsUnproven    bool `protobuf:"varint,171,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
+	IsUnproven bool `protobuf:"varint,171,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
+	// The save has left most of replaced unwritten. The review covers the later saves of the file too.
+	IsPartial     bool `protobuf:"varint,210,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1017,6 +1019,13 @@ func (x *SaveReview) GetCopiesStoredVersion() bool {
 func (x *SaveReview) GetIsUnproven() bool {
 	if x != nil {
 		return x.IsUnproven
+	}
+	return false
+}
+
+func (x *SaveReview) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
 	}
 	return false
 }
@@ -1460,7 +1469,7 @@ const file_local_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vclient_guid\x18\x04 \x01(\fR\n" +
 	"clientGuid\x12$\n" +
-	"\x0eearly_save_ids\x18\x05 \x03(\x06R\fearlySaveIds\"\x9e\x05\n" +
+	"\x0eearly_save_ids\x18\x05 \x03(\x06R\fearlySaveIds\"\xbe\x05\n" +
 	"\n" +
 	"SaveReview\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12!\n" +
@@ -1485,7 +1494,9 @@ const file_local_proto_rawDesc = "" +
 	"\x04time\x18y \x01(\x03R\x04time\x123\n" +
 	"\x15copies_stored_version\x18\xaa\x01 \x01(\bR\x13copiesStoredVersion\x12 \n" +
 	"\vis_unproven\x18\xab\x01 \x01(\bR\n" +
-	"isUnproven\"\x8f\x02\n" +
+	"isUnproven\x12\x1e\n" +
+	"\n" +
+	"is_partial\x18\xd2\x01 \x01(\bR\tisPartial\"\x8f\x02\n" +
 	"\x0eDirectoryAlias\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
