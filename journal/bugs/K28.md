@@ -8,3 +8,4 @@
 - **Cost:** Such a reader starts up to 18 s earlier, and an outage in those seconds now leaves them without the previous version too ([K27](K27.md)).
 - **Still open:** A late open still waits for a download that ends within its 24 s, which can be past 30 s. At 8 Mbit/s the first bytes took 33 s, because the first 32 MiB of requests share the link. No fix was tried for either. The whole file takes as long as the link needs.
 - **Expected failure for what remains:** `network/late_open_waits_for_download.py`. At 2 Mbit/s, an open 22 s after a save of 10 MB gave its first bytes at 40 s of virtual time.
+- **Failed attempt:** The open stopped waiting after an attempt that had fetched 1 MiB and left more than that missing. The test still took 40 s: all requests of the fetch share its link, so none ends before the others. It was undone.

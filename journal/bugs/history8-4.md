@@ -6,3 +6,5 @@
 - **Tried:** the reader stopped waiting after 12 s and fetched the pack itself. That took 57 s on a slow link, and with `store.download_limit` the read failed after 44 s, presumably because its request queued behind the pushes too. It was undone.
 - **What remains:** all of it. A waiting client needs priority on the link, in the relay too.
 - **Test:** `cache/read_waits_behind_pushes.py`, an expected failure.
+- **Fix:** A client's fetch of at most 4 MiB bypasses the download window and has the highest priority. It stops waiting for its push once three other packs have arrived. The script failed before and passes now.
+- **Cost and limits:** That pack crosses the link twice. A larger version, or one whose prefetch has already been requested, still waits its turn.

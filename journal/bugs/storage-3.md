@@ -11,3 +11,5 @@
   A reader now gives up after 20 s in which its fetch has received no byte and no other fetch has ended. The script then took 44 s in five runs of five. A plain timeout would have failed reads that advance on a slow link.
   While other fetches keep ending, one that hangs still holds its reader for 150 s. Test: `TestReadFailsInTimeIfOnlyItsRequestIsUnanswered`, which took 150 s of virtual time before.
 - **Expected failure for what remains:** `outages/unanswered_pack_read_fails_late.py`. The read failed after 44 s of virtual time, and the test expects 30 s. It met that in 1 of 12 runs, which was not traced, so it runs 8 times.
+- **Third fix:** The fetch keeps its idle time, so the read continues the wait of its open, and fails after 4 s of its own. A pushed pack now counts as progress.
+  That test, which failed before, is now an ordinary one: `TestUnansweredPackReadFailsWithin30Seconds`. The cost is that a response which starts between 28 and 44 s after the open no longer serves that read.

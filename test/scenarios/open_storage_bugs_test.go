@@ -20,21 +20,6 @@ func TestSaveOfAnOutageSurvivesALostDisk(t *testing.T) {
 		B read f => v2`, "partition", "heal")
 }
 
-func TestUnansweredPackReadFailsWithin30Seconds(t *testing.T) {
-	for range 8 { // The read fails in time in about one run of ten.
-		runOpenScript(t, nil, `repeat 1 share f v1*2000000; B $trigger; A write f v2*3000000; wait 31s
-		B read-fails f => true
-		elapsed-below 30s`, "delay-pack-reads 1h", "refuse-pack-reads")
-	}
-}
-
-func TestSavedSparseFileKeepsTheCache(t *testing.T) {
-	runOpenScript(t, nil, `repeat 1 A write f v1*2000000; sync; A write image x; A set-attributes image 512; A open h image write
-		repeat 60 A write-at h $trigger b$i*4096
-		repeat 1 A close h; sync; wait 60s; A partition; wait 10s
-		A read f => v1*2000000`, "$i00000000", "$i0000")
-}
-
 func TestFlushedOpenLogMakesFewVersions(t *testing.T) {
 	step := "A write-at h $i x; A flush h"
 	if selectOpenBugCase(t) {

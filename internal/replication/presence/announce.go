@@ -22,6 +22,8 @@ const (
 	feedRequestInterval = time.Minute
 	// feedDelay is how long all sequencers must be disconnected before a site uses the feed.
 	feedDelay = 3 * time.Second
+	// withdrawalTimeout bounds the last announcement of a gateway that stops.
+	withdrawalTimeout = time.Second
 	// maxListBytes bounds a site's encoded list. The documents that were opened last are left out.
 	maxListBytes = 1 << 20
 	// editorOverheadBytes is at least the encoded size of an Editor without its strings.
@@ -56,6 +58,8 @@ func (t *Tracker) sampleEditors(ctx context.Context) error {
 		}
 		if hasSequencer {
 			t.sequencerTime = time.Now()
+		} else if time.Since(t.sequencerTime) < feedDelay {
+			t.extendSequencerLists()
 		}
 		t.removeExpired()
 		t.mu.Unlock()
@@ -109,6 +113,22 @@ func (t *Tracker) sendAnnouncements(ctx context.Context, l *link) error {
 		_ = l.Send(ctx, message) // A receiver that misses it asks for the whole list.
 	}
 	return nil
+}
+
+// withdrawEditors follows the last sendAnnouncements. It announces an empty list on the connected links, if any has had editors.
+func (t *Tracker) withdrawEditors(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, withdrawalTimeout)
+	defer cancel()
+	t.mu.Lock()
+	hasAnnounced := slices.ContainsFunc(t.links, func(l *link) bool { return len(l.sent.editors) > 0 })
+	message, err := proto.Marshal(&presencepb.Announcement{Site: t.config.Site, SenderId: t.senderID, Generation: t.local.generation + 1})
+	links := slices.DeleteFunc(slices.Clone(t.links), func(l *link) bool { return l.sendTime.IsZero() })
+	t.mu.Unlock()
+	for _, l := range links {
+		if hasAnnounced && err == nil && l.IsConnected() {
+			_ = l.Send(ctx, message) // A list that is not withdrawn expires.
+		}
+	}
 }
 
 // buildAnnouncement returns the message to send on l now, or nil. The caller holds mu.

@@ -36,6 +36,17 @@ func (p *peer) isHeardOn(links []*link) bool {
 	return slices.ContainsFunc(links, func(l *link) bool { return p.lists[l] != nil && time.Now().Before(p.lists[l].expiryTime) })
 }
 
+// extendSequencerLists keeps the current lists while the sites change to the feed. It needs mu.
+func (t *Tracker) extendSequencerLists() {
+	for _, p := range t.peers {
+		for l, list := range p.lists {
+			if !l.isFeed && time.Now().Before(list.expiryTime) {
+				list.expiryTime = t.sequencerTime.Add(feedDelay + feedHeartbeatInterval)
+			}
+		}
+	}
+}
+
 // removeExpired needs mu.
 func (t *Tracker) removeExpired() {
 	maps.DeleteFunc(t.peers, func(_ uint64, p *peer) bool { return !p.isHeardOn(t.links) })

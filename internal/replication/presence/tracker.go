@@ -70,13 +70,20 @@ func NewTracker(config Config) *Tracker {
 
 // Run samples, announces and listens until ctx ends.
 func (t *Tracker) Run(ctx context.Context) error {
-	tasks := []func(context.Context) error{t.sampleEditors}
+	// A channel can send only during its Receive, so that ends after the withdrawal.
+	receiveCtx, stopReceiving := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopReceiving()
+	senders := []func(context.Context) error{t.sampleEditors}
+	tasks := []func(context.Context) error{func(ctx context.Context) error {
+		defer stopReceiving()
+		defer t.withdrawEditors(receiveCtx)
+		return platform.RunTasks(ctx, platform.System{}, senders...)
+	}}
 	for _, l := range t.links {
-		tasks = append(tasks,
-			func(ctx context.Context) error { return t.sendAnnouncements(ctx, l) },
-			func(ctx context.Context) error {
-				return l.Receive(ctx, func(message []byte) { t.acceptMessage(l, message) })
-			})
+		senders = append(senders, func(ctx context.Context) error { return t.sendAnnouncements(ctx, l) })
+		tasks = append(tasks, func(context.Context) error {
+			return l.Receive(receiveCtx, func(message []byte) { t.acceptMessage(l, message) })
+		})
 	}
 	return platform.RunTasks(ctx, platform.System{}, tasks...)
 }
@@ -94,12 +101,18 @@ func (t *Tracker) ListEditors(path string) []Editor {
 }
 
 // ListRemoteEditors is ListEditors without this site's.
-func (t *Tracker) ListRemoteEditors(path string) (editors []Editor) {
+func (t *Tracker) ListRemoteEditors(path string) []Editor {
+	if !slices.ContainsFunc(t.links, (*link).IsConnected) {
+		return nil
+	}
+	return t.listEditorsOn(t.links, path) // A list outlasts its link until another link has repeated it.
+}
+
+func (t *Tracker) listEditorsOn(links []*link, path string) (editors []Editor) {
 	foldedPath := namespace.FoldName(path)
-	connectedLinks := slices.DeleteFunc(slices.Clone(t.links), func(l *link) bool { return !l.IsConnected() })
 	t.mu.Lock()
 	for _, p := range t.peers {
-		for key, editor := range p.getEditors(connectedLinks) {
+		for key, editor := range p.getEditors(links) {
 			if key.isWithin(foldedPath) {
 				editors = append(editors, editor)
 			}
@@ -114,7 +127,8 @@ func (t *Tracker) ListRemoteEditors(path string) (editors []Editor) {
 // HasSharingConflict reports whether a handle at another site conflicts with an open of the file at path for reading and
 // writing. sharesWrites says that the share mode of that open admits other writers.
 func (t *Tracker) HasSharingConflict(path string, sharesWrites bool) bool {
-	return slices.ContainsFunc(t.ListRemoteEditors(path), func(editor Editor) bool {
+	connectedLinks := slices.DeleteFunc(slices.Clone(t.links), func(l *link) bool { return !l.IsConnected() })
+	return slices.ContainsFunc(t.listEditorsOn(connectedLinks, path), func(editor Editor) bool {
 		return editor.DeniesWriters || editor.IsWriter && !sharesWrites
 	})
 }

@@ -195,6 +195,7 @@ func TestEditorsEndWhenEitherOfficeIsSilent(t *testing.T) {
 		require.False(t, paris.HasSharingConflict("a", false))
 		paris.sequencer.isDown.Store(false)
 		require.True(t, paris.HasSharingConflict("a", false))
+		f.sequencers.setFaults(100, 0)
 		london.stop()
 		time.Sleep(heartbeatsPerLifetime*sequencerHeartbeatInterval + announcementDelay)
 		require.Empty(t, paris.listPaths(""))
@@ -254,7 +255,10 @@ func TestRestartedOfficeIsListedOnce(t *testing.T) {
 		london, paris := f.startOffice("london", true), f.startOffice("paris", true)
 		london.setWriters("a")
 		time.Sleep(time.Second)
+		f.sequencers.setFaults(100, 0) // A killed process withdraws nothing.
 		london.stop()
+		synctest.Wait()
+		f.sequencers.setFaults(0, 0)
 		f.startOffice("london", true).setWriters("a")
 		time.Sleep(time.Second)
 		require.Equal(t, []string{"a"}, paris.listPaths(""))
@@ -287,5 +291,33 @@ func TestLongListKeepsTheOldestEditors(t *testing.T) {
 	require.Len(t, announced, maxListBytes/1024)
 	for _, editor := range announced {
 		require.Less(t, editor.OpenTime.Unix(), int64(len(announced)))
+	}
+}
+
+func TestDocumentsStayListedWhenTheSequencersFail(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		london, paris := f.startOffice("london", true), f.startOffice("paris", true)
+		london.setWriters("plan.dwg")
+		time.Sleep(5 * time.Minute)
+		require.Len(t, paris.listPaths(""), 1)
+		london.sequencer.isDown.Store(true)
+		paris.sequencer.isDown.Store(true)
+		for range 600 {
+			time.Sleep(100 * time.Millisecond)
+			require.Len(t, paris.listPaths(""), 1, "the open document is not listed")
+		}
+	})
+}
+
+func TestStoppedOfficeWithdrawsItsEditors(t *testing.T) {
+	for _, hasSequencer := range []bool{true, false} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			london, paris := f.startOffice("london", hasSequencer), f.startOffice("paris", hasSequencer)
+			london.setWriters("a")
+			time.Sleep(time.Minute)
+			london.stop()
+			time.Sleep(announcementDelay)
+			require.Empty(t, paris.listPaths(""))
+		})
 	}
 }

@@ -176,6 +176,7 @@ type Cache struct {
 	sources     sourceIndex
 
 	hitBytes, missBytes, fetchedBytes, uploadedBytes, reusedBytes atomic.Int64
+	pushedPackCount                                               atomic.Int64
 
 	// mu guards the fields below, and reference counts. No disk I/O happens under it.
 	mu           sync.Mutex

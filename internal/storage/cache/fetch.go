@@ -25,7 +25,7 @@ const (
 	stallTimeout = 4 * time.Second
 	stallSilence = time.Second
 	// A foreground reader gives up after idleTimeout in which its fetch has received nothing and no other has ended,
-	// even if the store answers other requests. With the wait of the open, that stays below a client's 60 s.
+	// even if the store answers other requests. The wait of its open counts, but it waits for stallTimeout itself.
 	idleTimeout = 20 * time.Second
 	// retryTimeout ends the retries of a fetch, and transferTimeout a request that makes no progress.
 	retryTimeout    = 4 * time.Second
@@ -56,6 +56,19 @@ type flight struct {
 	isSpeculative bool
 	// packID is the pack that the flight reads, if any. Guarded by Cache.mu.
 	packID []byte
+	// idleTime is for how long the last foreground reader had seen no change of idleProgress. Guarded by Cache.mu.
+	idleTime     time.Duration
+	idleProgress int64
+}
+
+type readWaitKey struct{}
+
+// withReadWait makes the successive fetches of one read share its stallTimeout.
+func withReadWait(ctx context.Context) context.Context {
+	if ctx.Value(readWaitKey{}) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, readWaitKey{}, new(time.Duration))
 }
 
 func (f *flight) getChunk(key slab.Key) []byte {
@@ -89,24 +102,35 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 		f.download.Promote()
 		setMissFlag(ctx)
 	}
-	var idleTime time.Duration
-	var lastProgress int64
+	readWait, isRead := ctx.Value(readWaitKey{}).(*time.Duration)
+	if !isRead {
+		readWait = new(time.Duration)
+	}
+	c.mu.Lock()
+	idleTime, lastProgress := f.idleTime, f.idleProgress // The read continues the wait of its open.
+	c.mu.Unlock()
 	for waited := time.Duration(0); !f.isFinished.Load() && !platform.WaitTimeout(ctx, c.config.Runtime, f.done, reachabilityInterval); {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		waited += reachabilityInterval
-		if !c.config.IsStoreReachable() || waited >= stallTimeout && c.config.GetStoreSilence() >= stallSilence {
+		waited, *readWait = waited+reachabilityInterval, *readWait+reachabilityInterval
+		if !c.config.IsStoreReachable() || *readWait >= stallTimeout && c.config.GetStoreSilence() >= stallSilence {
 			return fmt.Errorf("store is unreachable: %w", ErrUnavailable)
 		}
-		if isForeground && waited >= stallTimeout && f.download.IsThrottled() {
+		if !isForeground {
+			continue
+		}
+		if waited >= stallTimeout && f.download.IsThrottled() {
 			return fmt.Errorf("%w: %w for %s", ErrUnavailable, objectstore.ErrThrottled, waited)
 		}
 		idleTime += reachabilityInterval
-		if progress := f.download.GetReceiveCount() + c.fetchedBytes.Load(); progress != lastProgress {
+		if progress := f.download.GetReceiveCount() + c.fetchedBytes.Load() + c.pushedPackCount.Load(); progress != lastProgress {
 			idleTime, lastProgress = 0, progress
 		}
-		if isForeground && idleTime >= idleTimeout {
+		c.mu.Lock()
+		f.idleTime, f.idleProgress = idleTime, lastProgress
+		c.mu.Unlock()
+		if idleTime >= idleTimeout && waited >= stallTimeout {
 			return fmt.Errorf("%w: no content received for %s", ErrUnavailable, idleTime)
 		}
 	}
@@ -222,7 +246,7 @@ func (c *Cache) runChunkRequest(manifest *record.Manifest, request *chunkRequest
 	for index, chunk := range request.members {
 		keys[index] = slab.Key(chunk.Hash)
 	}
-	if c.readCachedChunks(request) || c.waitForPushedPack(request.members[0].PackId) && c.readCachedChunks(request) {
+	if c.readCachedChunks(request) || c.waitForPushOfRequest(request) && c.readCachedChunks(request) {
 		c.finishFlight(request.flight, keys, nil, nil)
 		return 0
 	}

@@ -127,7 +127,10 @@ func (c *Cache) copyChunks(local *localContent, v *view, indexes []int, lastItem
 		items, batchBytes = items[:0], 0
 	}
 	for _, index := range indexes {
-		if data := c.readVerifiedChunk(local, v, index); data != nil {
+		if data := c.readVerifiedChunk(local, v, index); data != nil && isMostlyHoles(local, v, index) {
+			c.putItems(c.items.PutSpeculative, []slab.Item{{Key: v.getChunkKey(index), Data: data}})
+			c.buffers.put(data)
+		} else if data != nil {
 			items, batchBytes = append(items, slab.Item{Key: v.getChunkKey(index), Data: data}), batchBytes+int64(len(data))
 		}
 		if batchBytes >= c.config.FetchBytes {
@@ -135,6 +138,18 @@ func (c *Cache) copyChunks(local *localContent, v *view, indexes []int, lastItem
 		}
 	}
 	flush(lastItems)
+}
+
+// isMostlyHoles reports whether local has no bytes for over half of a chunk. The cache holds it in full, so a small sparse
+// file could evict everything else.
+func isMostlyHoles(local *localContent, v *view, index int) bool {
+	holeBytes := int64(0)
+	for _, part := range local.extents.getRange(v.offsets[index], v.offsets[index+1]) {
+		if part.isZero() {
+			holeBytes += part.size
+		}
+	}
+	return 2*holeBytes > v.chunks[index].Size
 }
 
 // readVerifiedChunk returns nil if the chunk is cached, needs the store or does not have the manifest's hash.

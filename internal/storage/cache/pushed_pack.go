@@ -3,8 +3,10 @@ package cache
 import (
 	"context"
 
+	"sitefs/internal/platform"
 	"sitefs/internal/platform/priority"
 	"sitefs/internal/storage/cache/slab"
+	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
 
@@ -60,6 +62,7 @@ func (c *Cache) AcceptPack(body []byte, chunks []*record.Chunk) error {
 	if err != nil {
 		return err
 	}
+	c.pushedPackCount.Add(1)
 	var items []slab.Item
 	var decodedBytes int64
 	for index, chunk := range chunks {
@@ -75,6 +78,27 @@ func (c *Cache) AcceptPack(body []byte, chunks []*record.Chunk) error {
 		}
 	}
 	return nil
+}
+
+// maxOvertakingPushCount other packs may arrive while a client waits for a pushed one. More show that it is in a queue.
+const maxOvertakingPushCount = 2
+
+// waitForPushOfRequest is waitForPushedPack for the pack of request. If a client waits for that, and it is queued behind
+// other pushes, it gives request the highest priority and returns.
+func (c *Cache) waitForPushOfRequest(request *chunkRequest) (wasExpected bool) {
+	c.mu.Lock()
+	released := c.expectedPacks[string(request.members[0].PackId)]
+	c.mu.Unlock()
+	downloadCtx, initialCount := request.download.NewContext(c.lifetime), c.pushedPackCount.Load()
+	for released != nil && !platform.WaitTimeout(c.lifetime, c.config.Runtime, released, reachabilityInterval) && c.lifetime.Err() == nil {
+		if !objectstore.IsForeground(downloadCtx) {
+			initialCount = c.pushedPackCount.Load()
+		} else if request.workBytes <= c.config.PackBytes && c.pushedPackCount.Load()-initialCount > maxOvertakingPushCount {
+			request.workBytes = 0
+			break
+		}
+	}
+	return released != nil
 }
 
 func (c *Cache) waitForPushedPack(packID []byte) (wasExpected bool) {

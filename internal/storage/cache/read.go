@@ -58,6 +58,7 @@ func (c *Cache) readStored(ctx context.Context, content *record.Content, buffer 
 }
 
 func (c *Cache) readThroughEntry(ctx context.Context, content *record.Content, buffer []byte, offset int64) error {
+	ctx = withReadWait(ctx)
 	loaded, err := c.loadEntryForRead(objectstore.WithForeground(ctx), content, offset+int64(len(buffer)))
 	if err != nil {
 		return err
@@ -88,6 +89,7 @@ func (c *Cache) readView(ctx context.Context, v *view, buffer []byte, offset int
 	}
 	var flights []*flight
 	if len(missing) > 0 {
+		ctx = withReadWait(ctx)
 		flights = c.requestChunks(v, missing, v.requestedBytes.Load(), nil, isSpeculation(ctx))
 	}
 	c.advanceReadAhead(v, offset, end, len(missing) > 0 && !getReader(ctx).IsReadingHeader(), isSpeculation(ctx))
@@ -166,6 +168,9 @@ func (c *Cache) prefetchChunks(ctx context.Context, v *view, first, end int, rem
 	}
 	if len(missing) == 0 {
 		return nil, nil
+	}
+	if objectstore.IsForeground(ctx) && priority.GetWorkBytes(ctx) <= c.config.PackBytes { // Prefetches may hold the whole window.
+		return c.requestChunks(v, missing, 0, nil, isSpeculation(ctx)), nil
 	}
 	if err := c.downloadWindow.Acquire(ctx, size, remainingBytes); err != nil {
 		return nil, err
