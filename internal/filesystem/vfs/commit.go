@@ -72,6 +72,7 @@ func (s *session) commitWrites(ctx context.Context, mode commitMode) error {
 	}
 	h, b := s.writers[len(s.writers)-1], s.stream.branch
 	h.node.mu.Lock()
+	s.refuseSkippedWritesOfSave()
 	exclusions, err := b.listExclusions(s.stream.name), s.getFailure()
 	h.node.mu.Unlock()
 	if err != nil {

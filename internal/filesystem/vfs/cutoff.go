@@ -104,6 +104,7 @@ func (v *Volume) retainCutOffSaves() error {
 // archiveCutOffSave retains the content of a record of cutOffTable, and has it moved to the store.
 func (v *Volume) archiveCutOffSave(draft *record.Draft) {
 	v.config.Cache.Retain(draft.Version.Content)
+	v.recovery.cutOffOverwrites.addDraft(draft)
 	key := makeLocalKey(cutOffTable, draft.Id)
 	v.config.Drafts.Archive(draft, func(stored *record.Content) error {
 		return v.update(func(t *transaction) error {
@@ -228,5 +229,7 @@ func (t *transaction) takeCutOffSave(id uint64) (*record.Draft, error) {
 		return nil, err
 	}
 	t.removeDraftRecord(cutOffTable, draft)
+	key := getCutOffOverwriteKey(draft) // The caller may change draft.
+	t.onCommit(func() { t.volume.recovery.cutOffOverwrites.removeDraft(key, id) })
 	return draft, nil
 }

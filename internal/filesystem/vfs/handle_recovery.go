@@ -59,7 +59,8 @@ type recoveryState struct {
 	mu      sync.Mutex
 	handles []*recoveredHandle
 	// orphanedSaveIDs holds the save ID of each draft whose writer is lost, but whose branch other handles continue.
-	orphanedSaveIDs sync.Map
+	orphanedSaveIDs  sync.Map
+	cutOffOverwrites cutOffOverwriteIndex
 }
 
 // replayLatest visits the last record of kind with each ID, in the order of the first ones, and retires the others.
@@ -271,6 +272,7 @@ func (v *Volume) keepAbandonedWrites(file *recoveredFile, log *recoveredLog) err
 		existing, err := t.GetLocal(makeLocalKey(cutOffTable, id))
 		if existing == nil && err == nil {
 			draft := &record.Draft{Id: id, DirectoryId: t.ResolveDirectoryID(cmp.Or(file.DirectoryId, namespace.RootID)), Version: version, Client: log.Client}
+			draft.WasTruncated = log.HasEmptied && log.Stream == ""
 			t.keepUnflushedWrites(draft, "the gateway stopped with")
 		}
 		return err

@@ -2,8 +2,10 @@ package vfs
 
 import (
 	"context"
+	"slices"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/openfile"
 )
 
 func (h *fileHandle) RecordRefusedWrite(offset, length int64) {
@@ -63,4 +65,28 @@ func (c *commit) reportSkippedWrites() error {
 		})
 		return nil
 	})
+}
+
+// refuseSkippedWritesOfSave fails the flushes of s until its skipped writes are repeated, if those are part of a save in
+// place: without a lock, one run from offset 0, which has replaced over half of the stream. It needs both locks of the node.
+func (s *session) refuseSkippedWritesOfSave() {
+	evidence, b := &s.evidence, s.stream.branch
+	if len(evidence.skipped) == 0 || evidence.hasLocked || b.isNew {
+		return
+	}
+	attempted := slices.Clone(evidence.written)
+	for _, r := range evidence.skipped {
+		attempted.add(r.start, r.end)
+	}
+	position, _ := findVersionSegment(b.base.version, s.stream.name)
+	keptBytes := position.size - evidence.written.clip(position.size).countBytes()
+	if len(attempted) > 1 || attempted[0].start > 0 || conflict.KeepsOtherBytes(keptBytes, position.size) {
+		return
+	}
+	if !s.state.IsIncomplete() {
+		s.refusalErr = ErrIncompleteSave
+	}
+	for _, r := range evidence.skipped {
+		s.state.RefuseWrite(openfile.Range{Start: r.start, End: r.end})
+	}
 }

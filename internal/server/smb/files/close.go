@@ -175,6 +175,10 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 	if work.hasDeferredDelete {
 		err = errors.Join(err, s.storeRecords(n))
 	}
+	// Linux fails a write whose transmission a reset has interrupted, and its program then closes what has arrived.
+	if reporter, isFile := o.handle.(vfs.InterruptedOverwriteReporter); isFile && !isAbort && work.removed == nil && o.isRewriting() && o.mayHaveUnsentPages.Load() {
+		err = errors.Join(err, reporter.ReportInterruptedOverwrite(context.Background()))
+	}
 	if isAbort {
 		err = errors.Join(err, o.handle.Abort(context.Background()))
 	} else {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"time"
 
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/filesystem/vfs"
@@ -41,6 +42,7 @@ func (s *Server) findLostWrites(client vfs.Client, path string, cacheKey [16]byt
 	lost := s.unflushedWrites.findLostWrites(computeWriterKey(client, path), cacheKey, file)
 	earlier := s.unflushedWrites.findLostWrites(computeMachineKey(client, path), [16]byte{}, 0)
 	lost.records, lost.rewriteDigests = append(lost.records, earlier.records...), append(lost.rewriteDigests, earlier.rewriteDigests...)
+	lost.rewriteLossTime = max(lost.rewriteLossTime, earlier.rewriteLossTime)
 	return lost
 }
 
@@ -177,6 +179,9 @@ type lossGuard struct {
 	records []*writeRecord
 	// dataDigests has those of the rewrites among records.
 	dataDigests []byte
+	// rewriteLossTime is when the last of them was lost. isLossKnown says that an earlier open has met all records.
+	rewriteLossTime time.Time
+	isLossKnown     bool
 	// mayBeReopen says that the application may know of no failure, so that only emptying the file starts again.
 	// Otherwise it may be resuming a rewrite, which a write at offset 0, a load or another client's save ends too.
 	mayBeReopen bool
@@ -217,6 +222,7 @@ func (c *creation) guardAgainstLostWrites(n *node, o *open) {
 		s.unflushedWrites.resolveLostWrites(lost.records, true)
 	case o.guard == nil:
 		o.guard = &lossGuard{records: lost.records, dataDigests: lost.rewriteDigests, mayBeReopen: mayBeReopen}
+		o.guard.rewriteLossTime, o.guard.isLossKnown = time.Unix(lost.rewriteLossTime, 0), !lost.isUnresolved
 		if !mayBeReopen {
 			s.unflushedWrites.resolveLostWrites(lost.records, false)
 		}

@@ -157,6 +157,9 @@ func (s *Server) writeData(ctx context.Context, o *open, data []byte, offset uin
 	case !o.isRangeAccessible(offset, length, true):
 		return wire.StatusFileLockConflict
 	}
+	if err := s.admitExtension(ctx, o, data, int64(offset)); err != nil {
+		return s.convertError(err)
+	}
 	o.position.Store(offset + length)
 	kind := changeOfBytes
 	if offset == 0 {

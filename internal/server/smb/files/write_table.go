@@ -405,6 +405,8 @@ type lostWrites struct {
 	isUnresolved, isOwnCache bool
 	// rewriteDigests has the dataDigest of each rewrite.
 	rewriteDigests []byte
+	// rewriteLossTime is the greatest discardedAt of those.
+	rewriteLossTime int64
 }
 
 // findLostWrites returns the records with one of the keys that are unresolved or of a rewrite. cacheKey and file may be zero.
@@ -422,6 +424,7 @@ func (t *writeTable) findLostWrites(writer writerKey, cacheKey [16]byte, file fi
 		}
 		if record.isRewrite {
 			lost.rewriteDigests = append(lost.rewriteDigests, record.dataDigest)
+			lost.rewriteLossTime = max(lost.rewriteLossTime, record.discardedAt)
 		}
 	}
 	return lost
