@@ -32,7 +32,7 @@ func (s *Service) serveRestore(writer http.ResponseWriter, httpRequest *http.Req
 	var request api.RestoreRequest
 	err := httpserver.DecodeRequest(httpRequest, &request)
 	if err == nil {
-		request, err = s.parseRestoreRequest(request)
+		request, err = s.parseRestoreRequest(httpRequest.Context(), request)
 	}
 	if err == nil && !s.isRestoring.CompareAndSwap(false, true) {
 		err = api.Errorf(http.StatusConflict, "another restore is running at this site")
@@ -73,7 +73,7 @@ func (s *Service) RestoreVersion(ctx context.Context, request api.RestoreRequest
 	if request.VersionID == "" {
 		return api.Result{}, api.Errorf(http.StatusBadRequest, "version_id is empty, expected the ID of a version")
 	}
-	request, err := s.parseRestoreRequest(request)
+	request, err := s.parseRestoreRequest(ctx, request)
 	if err != nil {
 		return api.Result{}, err
 	}
@@ -102,7 +102,7 @@ func (s *Service) newRestoreJob(ctx context.Context, request api.RestoreRequest,
 	}}
 }
 
-func (s *Service) parseRestoreRequest(request api.RestoreRequest) (_ api.RestoreRequest, err error) {
+func (s *Service) parseRestoreRequest(ctx context.Context, request api.RestoreRequest) (_ api.RestoreRequest, err error) {
 	if request.Path, err = s.parseStoredPath(request.Path); err != nil {
 		return request, err
 	}
@@ -122,6 +122,9 @@ func (s *Service) parseRestoreRequest(request api.RestoreRequest) (_ api.Restore
 	if !s.site.Feed.IsCurrent() {
 		return request, api.Errorf(http.StatusServiceUnavailable, "the gateway is behind the feed; try again when it has caught up")
 	}
+	if err := s.readFeedToEnd(ctx); err != nil {
+		return request, err
+	}
 	// Pending changes are read first, so that one that is stored meanwhile is in the index.
 	hasPending := len(s.listPendingWithin(request.Path)) > 0
 	components, err := s.site.History.ResolvePath(request.Path)
@@ -129,6 +132,16 @@ func (s *Service) parseRestoreRequest(request api.RestoreRequest) (_ api.Restore
 		err = api.Errorf(http.StatusNotFound, "no file or directory has had the path %q", request.Path)
 	}
 	return request, err
+}
+
+// readFeedToEnd returns once the index has every change that was stored before the call. A record of this site follows those.
+func (s *Service) readFeedToEnd(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if _, err := s.site.PublishStatus(ctx); err != nil {
+		return api.Errorf(http.StatusServiceUnavailable, "the gateway cannot confirm that it has the latest changes: %v", err)
+	}
+	return nil
 }
 
 // waitForRemoteCloses lets the announcement arrive if another site has just closed its last writer at or beneath path.

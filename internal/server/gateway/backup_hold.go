@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// The files that BeginBackup writes. docs/backup.md reads the last two.
+	// The files that BeginBackup writes. docs/backup.md reads all but the first.
 	backupHoldFileName    = "hold"
+	backupTokenFileName   = "token"
 	backupInstantFileName = "instant"
 	latestSnapshotKey     = index.SnapshotPrefix + "latest"
 
@@ -29,7 +30,7 @@ const (
 )
 
 // BeginBackup protects the volume's present state from deletion until EndBackup, and returns an instant that is past on the
-// store's clock. It writes the hold, that instant and the pointer to the snapshot of that instant into outputDirectory.
+// store's clock. It writes the hold, its token, that instant and the pointer to the snapshot of that instant into outputDirectory.
 func BeginBackup(ctx context.Context, configuration *config.Config, name, outputDirectory string) (instant time.Time, err error) {
 	hostName, err := os.Hostname()
 	if err != nil {
@@ -45,6 +46,9 @@ func BeginBackup(ctx context.Context, configuration *config.Config, name, output
 		encodedHold, err := json.Marshal(hold)
 		if err == nil {
 			err = writeBackupFile(outputDirectory, backupHoldFileName, encodedHold)
+		}
+		if err == nil {
+			err = writeBackupFile(outputDirectory, backupTokenFileName, []byte(hold.Token+"\n"))
 		}
 		if err == nil {
 			instant, err = pickInstant(ctx, objectstore.WithRetries(store, platform.System{}), startTime, outputDirectory)

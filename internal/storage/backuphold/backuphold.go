@@ -35,13 +35,16 @@ var ErrHeld = errors.New("another backup with this name has not ended")
 type Hold struct {
 	Key  string `json:"key"`
 	ETag string `json:"etag"`
+	// Token is the random line of the object at Key.
+	Token string `json:"token"`
 }
 
 // Acquire writes the hold of the backup called name, in place of an earlier one of owner, who must ensure that its run has ended.
 // It returns ErrHeld for another owner's hold. startTime is on the store's clock. store is under the sitefs prefix.
 func Acquire(ctx context.Context, runtime platform.Runtime, store objectstore.Store, name, owner string) (hold Hold, startTime time.Time, err error) {
 	hold.Key = fmt.Sprintf("%s%.16x", Prefix, sha256.Sum256([]byte(name)))
-	body := fmt.Appendf(nil, "%016x\n%s", runtime.Uint64(), owner)
+	hold.Token = fmt.Sprintf("%016x", runtime.Uint64())
+	body := []byte(hold.Token + "\n" + owner)
 	var object objectstore.Object
 	var refusal error
 	err = objectstore.Retry(ctx, runtime, func(ctx context.Context) error {
@@ -102,7 +105,7 @@ func ReadLimit(ctx context.Context, runtime platform.Runtime, store objectstore.
 			if current.IsDeleteMarker || current.Size == 0 {
 				continue
 			}
-			if runtime.Now().Sub(current.LastModified) > Lifetime && (Hold{current.Key, current.ETag}).Release(ctx, runtime, store) == nil {
+			if runtime.Now().Sub(current.LastModified) > Lifetime && (Hold{Key: current.Key, ETag: current.ETag}).Release(ctx, runtime, store) == nil {
 				continue
 			}
 			// Some responses give times in whole seconds.
