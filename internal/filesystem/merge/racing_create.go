@@ -32,6 +32,13 @@ func InheritUnseenRevocations(created, parent *record.Metadata, inheritance *rec
 	return inheritRevocations(created, parent, unseen, isDirectory)
 }
 
+// InheritMissedRevocations returns revived, the metadata of a file or directory that comes back, without the rights that parent has
+// lost since removalTime. Whoever revoked them could not change what was removed.
+func InheritMissedRevocations(revived, parent *record.Metadata, removalTime int64, isDirectory bool) *record.Metadata {
+	missed := slices.DeleteFunc(accessChanges(parent.GetAccessChanges()).selectAfter(removalTime), func(change *record.AccessChange) bool { return !isRevocation(change) })
+	return inheritRevocations(revived, parent, missed, isDirectory)
+}
+
 // ListAddedChanges returns the changes of the DACL that the directory with metadata has, and that previous lacked. It omits those
 // whose site or feed position is unknown.
 func ListAddedChanges(previous, metadata *record.Metadata) []*record.AccessChange {

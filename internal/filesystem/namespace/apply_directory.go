@@ -231,7 +231,9 @@ func (a applier) reviveDirectory(id uint64, site string) {
 			Id: id, ParentId: RootID, Name: fmt.Sprintf("recovered %016x", id), Metadata: &record.Metadata{FileId: id}, Site: a.site,
 		}, site)
 	case directory.IsRemoved:
+		a.reviveDirectory(directory.ParentId, site)
 		directory = CopyDirectory(directory)
+		directory.Metadata = a.restrictRevivedDirectory(directory)
 		directory.IsRemoved, directory.RemovalTime, directory.RemovedBy = false, 0, ""
 		a.linkDirectory(directory, site)
 	}

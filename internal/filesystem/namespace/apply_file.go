@@ -62,7 +62,10 @@ func repeatsHead(outcome, old *record.Entry) bool {
 // installOutcome makes outcome the entry of key, and returns the folded names whose outcomes waited for it.
 func (a applier) installOutcome(key Key, outcome *record.Entry) (successorNames []string) {
 	old := a.GetEntry(key)
-	isFence := repeatsHead(outcome, old)
+	isFence, takesName := repeatsHead(outcome, old), IsLive(outcome.Version) && !IsLive(old.GetVersion())
+	if takesName { // The file inherits the revocations that this gives its directory.
+		a.reviveDirectory(key.DirectoryID, outcome.Version.Site)
+	}
 	entry := replaceVersion(outcome, a.mergeHead(key, outcome.Version, old.GetVersion(), isFence), a.sequence)
 	if isFence {
 		entry.Sequence = old.Sequence
@@ -70,8 +73,7 @@ func (a applier) installOutcome(key Key, outcome *record.Entry) (successorNames 
 		// A collected tombstone returns if a put meets its object. That is no change of the name.
 		entry.Sequence = 0
 	}
-	if IsLive(entry.Version) && !IsLive(old.GetVersion()) {
-		a.reviveDirectory(key.DirectoryID, entry.Version.Site)
+	if takesName {
 		a.displaceDirectory(key)
 	}
 	a.PutEntry(key, entry)

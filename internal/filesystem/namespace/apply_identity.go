@@ -62,8 +62,14 @@ func (a applier) resolveHead(key Key, head, old *record.Version) *record.Version
 		a.recordRenameSource(result.Holder, head)
 		a.takeFileID(result.Holder)
 	}
+	isRevived := false
+	if IsLive(head) && a.GetFormatVersion() >= FormatVersion5 {
+		result.Metadata, isRevived = a.restrictRevivedFile(key, live, result.Metadata)
+	}
 	metadata := merge.CopyForIndex(a.restrictNewFile(key, live, old, result.Metadata))
-	metadata.CreationSequence = a.findCreationSequence(key, live, old)
+	if metadata.CreationSequence = a.findCreationSequence(key, live, old); isRevived {
+		metadata.CreationSequence = a.sequence
+	}
 	a.releaseFile(key, old, metadata)
 	if len(head.PreviousNames) > 0 {
 		a.PutFileLocation(metadata.FileId, key)

@@ -8,7 +8,7 @@ import (
 )
 
 // From format version 5 on, a new file or directory gets each revocation on its directory that raced its creation. Whichever of
-// the two the feed has second carries that out.
+// the two the feed has second carries that out. One that comes back after its removal gets those that it has missed.
 
 // isCreation reports whether version, the successor of old, is the first of a file that has inherited its descriptor.
 func (a applier) isCreation(version, old *record.Version) bool {
@@ -26,6 +26,30 @@ func (a applier) restrictNewFile(key Key, version, old *record.Version, metadata
 		parentID = key.DirectoryID
 	}
 	return merge.InheritUnseenRevocations(metadata, merge.FindInheritedAccess(parentID, a.GetDirectory), version.Metadata.Inheritance, version.Site, false)
+}
+
+// restrictRevivedFile returns metadata, that of the live version at key, without the revocations that its document has missed
+// while it was deleted. It reports whether version brings that document back.
+func (a applier) restrictRevivedFile(key Key, version *record.Version, metadata *record.Metadata) (_ *record.Metadata, isRevived bool) {
+	for _, name := range ListNames(key, slices.Concat(version.DocumentNames, version.PreviousNames)) {
+		stored := a.GetEntry(name).GetVersion()
+		if stored.GetIsTombstone() && !stored.IsRenamed && merge.IsSameDocument(stored.Replaced.GetMetadata(), version.Metadata) {
+			parent := merge.FindInheritedAccess(name.DirectoryID, a.GetDirectory)
+			metadata, isRevived = merge.InheritMissedRevocations(metadata, parent, stored.SaveTime, false), true
+		}
+	}
+	return metadata, isRevived
+}
+
+// restrictRevivedDirectory returns the metadata with which the removed directory comes back.
+func (a applier) restrictRevivedDirectory(directory *record.Directory) *record.Metadata {
+	if len(directory.Metadata.GetSecurityDescriptor()) == 0 || a.GetFormatVersion() < FormatVersion5 {
+		return directory.Metadata
+	}
+	parent := merge.FindInheritedAccess(directory.ParentId, a.GetDirectory)
+	metadata := merge.CopyForIndex(merge.InheritMissedRevocations(directory.Metadata, parent, directory.RemovalTime, true))
+	metadata.CreationSequence = a.sequence
+	return metadata
 }
 
 // findCreationSequence returns Metadata.creation_sequence for version at key after old.

@@ -621,6 +621,10 @@ func (t *transaction) reportRestoredTree(user string, directoryID uint64, isRepo
 func (t *transaction) restoreReplaced(key namespace.Key, tombstone *record.Version) error {
 	restored := namespace.CopyVersion(tombstone.Replaced)
 	restored.Author, restored.DataId, restored.SaveId, restored.SaveTime = namespace.GetAuthor(restored), namespace.GetDataID(restored), 0, 0
+	var err error
+	if restored.Metadata, err = t.RestrictRevivedFile(key.DirectoryID, restored.Metadata, tombstone.SaveTime); err != nil {
+		return err
+	}
 	return t.saveRestoredFile(key, restored)
 }
 

@@ -67,6 +67,8 @@ type node struct {
 	pendingDeleteID uint64
 	// hasRefusedRecreate is set if the client of that delete has failed to create the file again.
 	hasRefusedRecreate atomic.Bool
+	// deleteRequestTime is when that delete became pending, in Unix nanoseconds, or 0 if that is unknown.
+	deleteRequestTime atomic.Int64
 	// pendingRemovalIDs has those of a directory under "", and of named streams under their folded names. Guarded by
 	// operationLock.
 	pendingRemovalIDs map[string]uint64

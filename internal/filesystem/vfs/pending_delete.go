@@ -35,6 +35,7 @@ func (h *fileHandle) SetPendingDelete(ctx context.Context, isStream bool, delete
 		}
 		h.node.deleter = deleter
 		h.node.hasRefusedRecreate.Store(false)
+		h.node.deleteRequestTime.Store(h.volume.now().UnixNano())
 		return h.recordPendingDelete(ctx)
 	})
 }

@@ -25,6 +25,8 @@ type deletedFile struct {
 	version *record.Version
 	// isRecreateRefused means that the client could not create the file again while the delete was pending.
 	isRecreateRefused bool
+	// requestTime is when the delete became pending. Nobody could change the file's access rights since.
+	requestTime int64
 }
 
 type deletedFileTable struct {
@@ -44,15 +46,15 @@ func isTransactionLog(key namespace.Key) bool {
 	return isRollbackJournal(key) || strings.HasSuffix(key.Name, "-wal")
 }
 
-// rememberDelete runs as an effect of the transaction that deletes version.
-func (v *Volume) rememberDelete(client Client, key namespace.Key, version *record.Version, isRecreateRefused bool) {
-	if !isRestorable(key, namespace.DataSize(version)) {
+// rememberDelete runs as an effect of the transaction that deletes the file.
+func (v *Volume) rememberDelete(deleted *deletedFile) {
+	if !isRestorable(deleted.key, namespace.DataSize(deleted.version)) {
 		return
 	}
-	v.config.Cache.Retain(version.Content)
-	deleted, table := &deletedFile{key, client, version, isRecreateRefused}, &v.deletedFiles
+	v.config.Cache.Retain(deleted.version.Content)
+	table := &v.deletedFiles
 	table.mu.Lock()
-	table.byKey[key] = deleted
+	table.byKey[deleted.key] = deleted
 	table.mu.Unlock()
 	table.expiries.add(deleted)
 }

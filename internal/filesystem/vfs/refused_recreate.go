@@ -37,14 +37,18 @@ func (h *fileHandle) ReportRefusedRecreate(ctx context.Context) error {
 
 // undoRefusedSave brings deleted back, unless its name is in use or its directory has been removed.
 func (v *Volume) undoRefusedSave(ctx context.Context, deleted *deletedFile) {
-	isNameFree := false
+	var metadata *record.Metadata
 	err := v.read(func(view *replica.View) error {
 		directory, err := view.GetDirectory(view.ResolveDirectoryID(deleted.key.DirectoryID))
-		isNameFree = directory != nil && v.findFile(deleted.key) == nil
+		if directory != nil && v.findFile(deleted.key) == nil {
+			metadata, err = view.RestrictRevivedFile(directory.Id, deleted.version.Metadata, deleted.requestTime)
+		}
 		return err
 	})
-	if isNameFree {
-		err = v.restoreDurably(ctx, v.planUndo(deleted))
+	if err == nil && metadata != nil {
+		undo := v.planUndo(deleted)
+		undo.Version.Metadata = metadata
+		err = v.restoreDurably(ctx, undo)
 	}
 	if err != nil && ctx.Err() == nil {
 		v.config.Logger.Warn("cannot undo the delete of a refused save", "name", deleted.version.Name, "error", err)

@@ -328,8 +328,8 @@ func (t *transaction) removeFile(h *fileHandle) (needsSync bool, err error) {
 		if err := t.recordRecentDelete(h.client, key, shown.Version); err != nil {
 			return false, err
 		}
-		isRecreateRefused := file.hasRefusedRecreate.Load()
-		t.onCommit(func() { t.volume.rememberDelete(h.client, key, shown.Version, isRecreateRefused) })
+		deleted := &deletedFile{key, h.client, shown.Version, file.hasRefusedRecreate.Load(), file.deleteRequestTime.Load()}
+		t.onCommit(func() { t.volume.rememberDelete(deleted) })
 	}
 	t.emitLocal(h, &h.client, Event{Kind: EventRemoved, Path: h.getPath(t.View)})
 	if needsSync, err = t.detachNode(h.client, file, shown.Version); err != nil {

@@ -18,7 +18,7 @@ var stateFields = map[string]statefields.Fields{
 		Refusing: "streamCopies streamSavers",
 		// lastVersion serves an open in progress. The others choose a spelling, make a partial read count as a load, or undo a
 		// delete that has been reported.
-		Reset: "lastVersion writerSpelling partialReaders hasRefusedRecreate",
+		Reset: "lastVersion writerSpelling partialReaders hasRefusedRecreate deleteRequestTime",
 	},
 	"vfs.movedAsideState": {Recorded: "client directoryID name unchanged"},
 	"vfs.overwriteStart":  {Recorded: "handle isRepeated isFlushSkipped isFlushOwed", Derived: "deleted deadline ended"},

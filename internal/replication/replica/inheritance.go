@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/record"
@@ -30,4 +32,23 @@ func (v *View) resolveReplacedDescriptor(directoryID uint64, base *record.Versio
 		return nil, nil
 	}
 	return v.ResolveFileDescriptor(directoryID, replaced.Metadata)
+}
+
+// RestrictRevivedFile returns metadata, that of a file which comes back into directoryID, without the rights that have been
+// revoked there since removalTime.
+func (v *View) RestrictRevivedFile(directoryID uint64, metadata *record.Metadata, removalTime int64) (*record.Metadata, error) {
+	directories, err := v.ListPathDirectories(v.ResolveDirectoryID(directoryID))
+	getDirectory := func(id uint64) *record.Directory {
+		if index := slices.IndexFunc(directories, func(directory *record.Directory) bool { return directory.Id == id }); index >= 0 {
+			return directories[index]
+		}
+		return nil
+	}
+	for _, directory := range slices.Backward(directories) {
+		metadata = merge.InheritMissedRevocations(metadata, merge.FindInheritedAccess(directory.Id, getDirectory), removalTime, false)
+		if !directory.IsRemoved { // A removed one has missed the revocations too.
+			break
+		}
+	}
+	return metadata, err
 }

@@ -1,0 +1,7 @@
+# clients10-1: a package's save drops a racing revocation
+
+- **Found by:** a model tester of clients and access rights.
+- **Showed as:** a user who was removed from a package directory read it after another office saved it by a swap.
+- **Cause:** the new directory and its members inherit from the parent, and directories have no lineage.
+- **Tried:** nothing was built. The result is that of the revocation followed by that save, which drops it on Windows too, since the application copies no ACL.
+- **Test:** `access/package_save_drops_racing_revocation.py`, an expected failure.
