@@ -103,6 +103,7 @@ func (e *editor) requireNothingLost() {
 		for _, conflict := range query[[]api.Conflict](e.f, siteIndex, "conflicts") {
 			assert.True(e.f.t, conflict.HoldsUnsavedContent(), "%+v", conflict)
 		}
+		assert.Empty(e.f.t, query[[]api.Conflict](e.f, siteIndex, "conflicts", "--auxiliary"))
 	}
 }
 

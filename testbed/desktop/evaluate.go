@@ -39,6 +39,8 @@ type outcome struct {
 	// reportCount counts the entries of `sitefs conflicts` that need action and are not conflict copies, and
 	// noticeCount those that need none.
 	copyCount, reportCount, noticeCount int
+	// unprovenCount counts the notices that only `conflicts --auxiliary` lists. They excuse no missing copy.
+	unprovenCount int
 }
 
 // countFailures compares actual with expected. maxCopyCount applies if expected permits copies, and maxNoticeCount if not.
@@ -51,8 +53,8 @@ func countFailures(actual outcome, expected expectation, maxCopyCount, maxNotice
 	}
 	if expected == expectNoConflict || expected == expectRetained {
 		maxCopyCount = 0
-		counts.Notices = min(actual.noticeCount, maxNoticeCount)
-		counts.NeedlessReports = actual.reportCount + actual.noticeCount - counts.Notices
+		counts.Notices = min(actual.noticeCount+actual.unprovenCount, maxNoticeCount)
+		counts.NeedlessReports = actual.reportCount + actual.noticeCount + actual.unprovenCount - counts.Notices
 	}
 	counts.NeedlessCopies = max(0, actual.copyCount-maxCopyCount)
 	return counts
@@ -90,11 +92,15 @@ func (g *group) waitForConvergence(ctx context.Context) error {
 
 // evaluateCells sets the result of every cell.
 func (g *group) evaluateCells(ctx context.Context) error {
-	var conflicts []api.Conflict
+	var conflicts, auxiliary []api.Conflict
 	// The second round stores what the changes of the first one caused.
 	if err := errors.Join(g.waitForConvergence(ctx), g.waitForConvergence(ctx), g.runCommand(ctx, thirdSite, &conflicts, "conflicts")); err != nil {
 		return err
 	}
+	if err := g.runCommand(ctx, thirdSite, &auxiliary, "conflicts", "--auxiliary"); err != nil {
+		return err
+	}
+	conflicts = append(conflicts, slices.DeleteFunc(auxiliary, func(notice api.Conflict) bool { return notice.Kind != api.KindUnprovenSave })...)
 	g.executeCells(func(c *cell) {
 		c.result = CellResult{Behavior: c.behavior.name, Application: c.application.name, Format: c.format.name, Expected: string(c.getExpectation())}
 		if c.err == nil {
@@ -139,6 +145,8 @@ func (c *cell) evaluate(conflicts []api.Conflict) {
 		case conflict.Kind == api.KindConflictCopy || !api.IsWithin(conflict.Path, c.name):
 		case conflict.Kind == api.KindPossiblyOverwritten && !conflict.IsRecoverable:
 			actual.noticeCount++
+		case conflict.Kind == api.KindUnprovenSave:
+			actual.unprovenCount++
 		default:
 			actual.reportCount++
 		}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"sitefs/internal/platform/testseed"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/testbed/store/storetest"
 )
@@ -152,10 +153,10 @@ func (h *history) resolveUnknown(stored map[string]acknowledgedPut) (operations 
 	return operations
 }
 
-func injectFault(t *testing.T, nodes []*nodeProcess, faultIndex int, oldDisks map[*nodeProcess]string, recorded *history) {
+func injectFault(t *testing.T, random *rand.Rand, nodes []*nodeProcess, faultIndex int, oldDisks map[*nodeProcess]string, recorded *history) {
 	node := nodes[waitUntilHealthy(nodes)]
-	if rand.IntN(2) == 0 {
-		node = nodes[rand.IntN(len(nodes))]
+	if random.IntN(2) == 0 {
+		node = nodes[random.IntN(len(nodes))]
 	}
 	fault := []string{"kill", "pause", "old disk", "empty disk", "kill all"}[faultIndex%5]
 	t.Logf("fault %d: %s, node %d", faultIndex, fault, node.config.Store.ID)
@@ -178,7 +179,7 @@ func injectFault(t *testing.T, nodes []*nodeProcess, faultIndex int, oldDisks ma
 		if fault == "old disk" {
 			expectError(t, os.CopyFS(directory, os.DirFS(oldDisks[node])), nil)
 		}
-		if rand.IntN(3) > 0 { // Otherwise the node returns before the others have noticed.
+		if random.IntN(3) > 0 { // Otherwise the node returns before the others have noticed.
 			recorded.waitForPuts(t)
 		}
 		node.start()
@@ -216,8 +217,9 @@ func TestLinearizableUnderFaults(t *testing.T) {
 		client := storetest.NewClient(t, config)
 		clients.Go(func() { recorded.runClient(ctx, client) })
 	}
+	random := testseed.NewRand(t)
 	for faultIndex := range *faultCount {
-		injectFault(t, nodes, faultIndex, oldDisks, recorded)
+		injectFault(t, random, nodes, faultIndex, oldDisks, recorded)
 	}
 	waitUntilHealthy(nodes)
 	cancel()

@@ -16,6 +16,7 @@ import (
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
+	"sitefs/internal/platform/testseed"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/objectstore/memstore"
 	"sitefs/internal/storage/record"
@@ -34,6 +35,7 @@ type cluster struct {
 	hasLatencyTail bool
 	storeJitter    time.Duration
 	tuning         Tuning
+	random         *rand.Rand
 	sequencers     []*sequencerNode
 	// faultPercent of store requests fail before they are executed, and as many after.
 	faultPercent atomic.Int32
@@ -48,7 +50,7 @@ type cluster struct {
 func runCluster(t *testing.T, test func(*cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		c := &cluster{T: t, ctx: ctx, storeLatency: 30 * time.Millisecond, requestCounts: map[string]int{}}
+		c := &cluster{T: t, ctx: ctx, random: testseed.NewRand(t), storeLatency: 30 * time.Millisecond, requestCounts: map[string]int{}}
 		c.store = memstore.New(func() time.Time { return time.Now().Add(time.Duration(c.storeClockLead.Load())) })
 		defer time.Sleep(time.Minute) // Lets requests in flight end.
 		defer c.tasks.Wait()
@@ -110,13 +112,13 @@ func sendRequest[T any](ctx context.Context, n *node, operation, key string, exe
 	c.mu.Lock()
 	c.requestCounts[operation+" "+strings.Split(key, "/")[0]]++
 	c.mu.Unlock()
-	time.Sleep(n.roundTrip/2 + (&store.Config{Latency: c.storeLatency, HasLatencyTail: c.hasLatencyTail}).DrawLatency() + rand.N(c.storeJitter+1))
-	if rand.Int32N(100) < c.faultPercent.Load() {
+	time.Sleep(n.roundTrip/2 + (&store.Config{Latency: c.storeLatency, HasLatencyTail: c.hasLatencyTail}).DrawLatency() + time.Duration(c.random.Int64N(int64(c.storeJitter)+1)))
+	if c.random.Int32N(100) < c.faultPercent.Load() {
 		return result, errInjected
 	}
 	value, err := execute()
 	time.Sleep(n.roundTrip / 2)
-	if rand.Int32N(100) < c.faultPercent.Load() || ctx.Err() != nil {
+	if c.random.Int32N(100) < c.faultPercent.Load() || ctx.Err() != nil {
 		return result, errInjected
 	}
 	return value, err

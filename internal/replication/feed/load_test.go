@@ -233,8 +233,8 @@ func TestSubmissionsApplyOnceAndInOrderUnderFaults(t *testing.T) {
 			}
 			for range 30 {
 				for _, s := range c.sequencers {
-					s.isCutFromPeers.Store(rand.IntN(3) == 0)
-					s.isCutFromStore.Store(rand.IntN(4) == 0)
+					s.isCutFromPeers.Store(c.random.IntN(3) == 0)
+					s.isCutFromStore.Store(c.random.IntN(4) == 0)
 				}
 				time.Sleep(time.Second)
 			}

@@ -14,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/platform/testseed"
 )
 
 const (
@@ -26,6 +28,7 @@ const (
 type network struct {
 	mu                      sync.Mutex
 	channels                []*fakeChannel
+	random                  *rand.Rand
 	lossPercent             int
 	jitter                  time.Duration
 	messageCount, sizeBytes int
@@ -65,8 +68,8 @@ func (c *fakeChannel) Send(_ context.Context, message []byte) error {
 	defer n.mu.Unlock()
 	n.messageCount, n.sizeBytes = n.messageCount+1, n.sizeBytes+len(message)
 	for _, receiver := range n.channels {
-		if accept := receiver.accept; accept != nil && receiver.IsConnected() && rand.IntN(100) >= n.lossPercent {
-			time.AfterFunc(oneWayDelay+rand.N(n.jitter+1), func() { accept(message) })
+		if accept := receiver.accept; accept != nil && receiver.IsConnected() && n.random.IntN(100) >= n.lossPercent {
+			time.AfterFunc(oneWayDelay+time.Duration(n.random.Int64N(int64(n.jitter)+1)), func() { accept(message) })
 		}
 	}
 	return nil
@@ -93,7 +96,10 @@ type office struct {
 }
 
 func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
-	synctest.Test(t, func(t *testing.T) { test(t, &fixture{t: t}) })
+	synctest.Test(t, func(t *testing.T) {
+		random := testseed.NewRand(t)
+		test(t, &fixture{t: t, feed: network{random: random}, sequencers: network{random: random}})
+	})
 }
 
 func (f *fixture) startOffice(site string, hasSequencer bool) *office {
@@ -239,9 +245,9 @@ func TestListsConvergeAfterLossAndReordering(t *testing.T) {
 			f.sequencers.setFaults(30, time.Second)
 			var paths []string
 			for range 100 {
-				paths = slices.DeleteFunc(makePaths(4), func(string) bool { return rand.IntN(2) == 0 })
+				paths = slices.DeleteFunc(makePaths(4), func(string) bool { return f.feed.random.IntN(2) == 0 })
 				london.setWriters(paths...)
-				time.Sleep(rand.N(time.Second))
+				time.Sleep(time.Duration(f.feed.random.Int64N(int64(time.Second))))
 			}
 			f.sequencers.setFaults(0, 0)
 			time.Sleep(heartbeatsPerLifetime*sequencerHeartbeatInterval + 2*time.Second)
