@@ -9,3 +9,6 @@
 - **Why both cannot hold:** A version must be readable within 30 s, which a large one is only while it arrives. Once a user has bytes that the old version lacks, the rest is unreachable and the old version would go backwards.
   A user who has read only bytes that both share could keep the old version. That was not built: it compares every such read, and the user has the new size.
   `open_files/partial_reader_loses_cached_version.py` is an expected failure for that case.
+- **Later fix:** A read of an arriving version is compared with the cached one, if that is no longer. The user keeps the cached version until a read has other bytes, or fails. That script failed before and passes now.
+  A first build without the rule for failed reads was refuted by the scenario above, whose resumed copy got the end of the file. The cost is the comparison, which was not timed.
+  A user who has read new bytes still gets the error, since the alternative goes backwards.

@@ -14,3 +14,6 @@
 - **Fourth fix:** A version that a listing or a query of attributes has described counts as served, so the previous one is no longer a fallback ([history5-6](history5-6.md)). A size and the next read now belong to one version, or the read fails.
   `outages/listed_size_cuts_old_version_in_outage.py` failed before. Not covered: the size in the answer to an open that may delete or set attributes.
 - **Expected failure for what remains:** `outages/attribute_writer_gets_size_of_arriving_version.py`. An open that may set attributes gave 2 MiB, and the next read the previous version of 3 MiB.
+- **Fifth fix:** Such an open still does not wait, since it is a step of a save. For 30 s after it has given the size of an unfetched version, its computer gets no fallback: it reads the new version, or fails. That script failed before.
+  The cost is that error, if an outage begins in those seconds, and a lookup in each such open. A program that uses the size later than that can still get the previous version.
+  The scripts that learn of an arriving version by such an open now send it from another workstation.

@@ -41,7 +41,7 @@ func (h *fileHandle) trackRead(ctx context.Context, offset, length int64) error 
 	if ctx.Value(internalReadKey{}) != nil {
 		return nil
 	}
-	if err := h.checkPartialRead(ctx, length); err != nil {
+	if err := h.checkPartialRead(ctx, offset, length); err != nil {
 		return err
 	}
 	if err := h.endLineAfterSharedRead(); err != nil {

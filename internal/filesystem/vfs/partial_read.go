@@ -10,7 +10,7 @@ import (
 
 // A head that takes long to fetch is read as it arrives. Its cached predecessor stays the version served
 // until the fetch is complete, so an outage leaves the file readable. A user who has been given part of the
-// head does not get it, because the file would go backwards, and a resumed copy would join two versions.
+// head that it lacks does not get it, because the file would go backwards, and a resumed copy would join two versions.
 
 // partialReadState holds the records that wait for a handle's reads. It is guarded by node.mu.
 type partialReadState struct {
@@ -28,16 +28,40 @@ func listPartialReaders(state *record.NameState) []string {
 	return state.PartialReaders
 }
 
-// checkPartialRead runs before a read of length bytes returns.
-func (h *fileHandle) checkPartialRead(ctx context.Context, length int64) error {
+// checkPartialRead runs before a read of length bytes at offset returns.
+func (h *fileHandle) checkPartialRead(ctx context.Context, offset, length int64) error {
 	h.trackUse(length)
 	h.node.mu.Lock()
-	state := h.partialRead
+	state, head := h.partialRead, h.getSnapshot().version
 	h.node.mu.Unlock()
-	if length == 0 || state.headKey == nil {
+	if length == 0 || state.headKey == nil || h.volume.isRangeInFallback(*state.headKey, head, offset, offset+length) {
 		return nil
 	}
 	return h.recordPartialReader(ctx, *state.headKey)
+}
+
+// recordFailedRead refuses the fallback to a user who has begun to read the head, and whose program may resume after the error.
+func (h *fileHandle) recordFailedRead(ctx context.Context) error {
+	h.node.mu.Lock()
+	headKey, hasRead := h.partialRead.headKey, len(h.reads.delivered) > 0
+	h.node.mu.Unlock()
+	if headKey == nil || !hasRead {
+		return nil
+	}
+	return h.recordPartialReader(ctx, *headKey)
+}
+
+// isRangeInFallback reports whether the version served at key has the bytes of head from start to end, and is no longer.
+// A program that has read those, and then reads as many bytes as head has, gets all of that version.
+func (v *Volume) isRangeInFallback(key namespace.Key, head *record.Version, start, end int64) bool {
+	state, _, err := v.getServedAndHead(key)
+	served := state.GetServed()
+	if err != nil || end > namespace.DataSize(served) || namespace.DataSize(served) > namespace.DataSize(head) {
+		return false
+	}
+	isEqual := true
+	v.config.Cache.VisitChangedBytes(head.Content, v.config.Cache.ResolveAlias(served.Content), start, end, func(int64, int64) { isEqual = false })
+	return isEqual
 }
 
 // syncIfComplete makes the cached data durable before the read returns with which the handle has all of it.

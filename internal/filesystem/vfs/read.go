@@ -36,7 +36,7 @@ func (h *fileHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (c
 		return count, err
 	}
 	if count, err = h.readAndObserve(readCtx, buffer, min(offset, MaxFileSize)); err != nil {
-		return 0, err
+		return 0, errors.Join(err, h.recordFailedRead(ctx))
 	}
 	if ctx.Value(internalReadKey{}) == nil {
 		h.node.mu.Lock()

@@ -25,6 +25,7 @@ const (
 // arrivalTable holds the names whose head is not cached although an older version is.
 type arrivalTable struct {
 	listingBudgets listingBudgets
+	describedSizes describedSizes
 
 	timers *timerQueue[namespace.Key]
 	mu     sync.RWMutex

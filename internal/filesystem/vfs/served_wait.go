@@ -31,7 +31,8 @@ const (
 func (h *fileHandle) waitForHead(ctx context.Context, s *selection) (mustStream bool) {
 	v, key, head := h.volume, s.key, s.uncached.Content
 	// The file must not go backwards for a user who has read part of the head.
-	refusesFallback := slices.Contains(s.partialReaders, h.client.User) || s.options.checkFallback(s.predecessor) != nil
+	refusesFallback := slices.Contains(s.partialReaders, h.client.User) || s.options.checkFallback(s.predecessor) != nil ||
+		v.arrivals.describedSizes.contains(describedSize{key, h.client.GUID, s.predecessor.version.SaveId}, v.now())
 	if !v.config.IsStoreReachable() {
 		return refusesFallback
 	}

@@ -3,7 +3,7 @@
 
 The size must be that of the version that is read (B7, C12). --control lets the version arrive.
 """
-from storage_harness import IS_CONTROL, MIB, check_condition, get_label, make_content, require_condition, run_scenario, wait_until
+from storage_harness import IS_CONTROL, MIB, READ_ATTRIBUTES, WRITE_ATTRIBUTES, check_condition, get_label, make_content, require_condition, run_scenario, wait_until
 
 
 def run_test(cluster):
@@ -20,7 +20,8 @@ def run_test(cluster):
     if IS_CONTROL:
         reader.read_file("plan.dwg")
     cluster.set_partition(paris, True)
-    size = reader.get_head_size("plan.dwg")
+    reader.close(reader.open("plan.dwg", READ_ATTRIBUTES | WRITE_ATTRIBUTES))
+    size = reader.last_opened_size
     content = reader.try_read_file("plan.dwg")
     check_condition(size == len(content) or content.startswith(b"STATUS_"), f"the size is that of {get_label(content)}", size)
 

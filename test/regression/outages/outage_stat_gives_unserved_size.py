@@ -25,14 +25,14 @@ COPY_OPTIONS = {"plain": [], "multi-thread": ["--multi-thread-cutoff", "1M", "--
 
 
 def run(server):
-    client, author = server.connect_all()
+    (client, author), observer = server.connect_all(), server.connect(0)
     client.write_file("plan.dwg", OLD)
     require(wait_until(lambda: author.read_file("plan.dwg") == OLD), "version 1 reaches site02")
     if not IS_CONTROL:  # Socket buffers would take the whole file within 0.1 s, whatever the download limit.
         server.apply_fault("slow-store", "store")
     author.write_file("plan.dwg", NEW)
     # An open that only queries the file would wait for the fetch.
-    require(wait_until(lambda: client.with_handle("plan.dwg", client.query_metadata, access=READ_ATTRIBUTES | WRITE_ATTRIBUTES).size == len(NEW), 60, 0.005), "site01 learns of version 2")
+    require(wait_until(lambda: observer.with_handle("plan.dwg", observer.query_metadata, access=READ_ATTRIBUTES | WRITE_ATTRIBUTES).size == len(NEW), 60, 0.005), "site01 learns of version 2")
     if IS_CONTROL:
         require(wait_until(lambda: client.read_file("plan.dwg") == NEW, 60), "site01 fetches version 2")
     server.apply_fault("partition", "site01")

@@ -410,6 +410,7 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 func (c *creation) waitForServedSize(o *open) (err error) {
 	file := o.getQueriedFile()
 	if file == nil {
+		o.recordUnawaitedSize(&c.info)
 		return nil
 	}
 	if file.WaitForArrival(c.request.Context, c.request.Exchange.PrepareToBlock) {
@@ -426,6 +427,13 @@ func (o *open) getQueriedFile() vfs.FileHandle {
 		return nil
 	}
 	return getFileHandle(o.handle)
+}
+
+// recordUnawaitedSize replaces RecordQuery if getQueriedFile returns nil.
+func (o *open) recordUnawaitedSize(info *vfs.Info) {
+	if file, isFile := o.handle.(vfs.SizeRecorder); isFile && o.access&(readDataAccess|writeDataAccess) == 0 {
+		file.RecordSize(info)
+	}
 }
 
 // buildMetadataChange returns the metadata that creating or overwriting sets after the open, or nil.

@@ -171,6 +171,8 @@ func (s *Server) queryStatus(request *Request, o *open) (fileStatus, wire.Status
 	info, err := o.handle.Info()
 	if file := o.getQueriedFile(); file != nil && err == nil {
 		err = file.RecordQuery(request.Context, &info, request.Exchange.PrepareToBlock)
+	} else if err == nil {
+		o.recordUnawaitedSize(&info)
 	}
 	if err != nil {
 		return fileStatus{}, s.convertError(err)
