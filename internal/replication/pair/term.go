@@ -336,6 +336,7 @@ func (m *Member) maintainTerm(f facts) {
 	}
 	m.logger.Info("copying the journal to the standby", "peer", f.peer.Member)
 	l.startTask(a.sessionTasks, func() error {
+		m.sendHeartbeat(l) // An earlier one may say that the index is current, which the standby would take for its catch-up.
 		files, err := a.mirror.beginSession(s, m.getState().Copy)
 		if err == nil {
 			err = a.mirror.completeSession(s, files)
