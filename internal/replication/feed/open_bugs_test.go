@@ -2,19 +2,14 @@ package feed
 
 import (
 	"fmt"
-	"os"
 	"testing"
 	"time"
 
 	"sitefs/internal/storage/record"
 )
 
-// An expected failure, which a script in test/regression runs. The control case has one hanging read.
 func TestFirstHangingEntryReadsDoNotDelayOtherIntents(t *testing.T) {
-	hangingCount := map[string]int{"bug": 400, "control": 1}[os.Getenv("SITEFS_OPEN_BUG_CASE")]
-	if hangingCount == 0 {
-		t.Skip(`expected failure: SITEFS_OPEN_BUG_CASE is not "bug" or "control"`)
-	}
+	const hangingCount = 400
 	runCluster(t, func(c *cluster) {
 		writer := c.addSite(250)
 		isHanging := map[string]bool{}

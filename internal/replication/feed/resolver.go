@@ -19,18 +19,36 @@ const (
 	// maxActiveResolutions bounds the intents of one resolutionPool that are being read, fenced or published.
 	maxActiveResolutions = 512
 	maxFenceTimeout      = 30 * time.Minute
+	// overflowConcurrency is the size of resolutionTasks.overflowPool.
+	overflowConcurrency = 16
 )
 
 // resolutionTasks is the shared state of the tasks that each resolve one intent.
 type resolutionTasks struct {
 	// The intents with hasTimedOut are in timedOutPool, so that their retries delay no others.
-	defaultPool, timedOutPool resolutionPool
-	finished                  *platform.Signal // Broadcast when an activeCount decreases.
+	// The few intents that become due while defaultPool has no permit are in overflowPool.
+	defaultPool, timedOutPool, overflowPool resolutionPool
+	finished                                *platform.Signal // Broadcast when an activeCount decreases.
 }
 
 type resolutionPool struct {
 	requestPermits *platform.Semaphore
 	activeCount    atomic.Int64
+}
+
+// choosePool returns the pool for those of due that have not timed out. They do not queue behind an earlier burst, whose
+// requests may all hang, unless they are a burst too.
+func (t *resolutionTasks) choosePool(due []dueIntent) *resolutionPool {
+	count := t.overflowPool.activeCount.Load()
+	for _, watch := range due {
+		if !watch.hasTimedOut.Load() {
+			count++
+		}
+	}
+	if count <= overflowConcurrency && t.defaultPool.activeCount.Load() >= resolveConcurrency {
+		return &t.overflowPool
+	}
+	return &t.defaultPool
 }
 
 // resolveIntents reveals the puts of gateways that died before publishing their outcomes, and
@@ -43,11 +61,14 @@ func (c *Client) resolveIntents(ctx context.Context) error {
 	tasks := &resolutionTasks{finished: platform.NewSignal(c.runtime)}
 	tasks.defaultPool.requestPermits = platform.NewSemaphore(c.runtime, resolveConcurrency)
 	tasks.timedOutPool.requestPermits = platform.NewSemaphore(c.runtime, resolveConcurrency)
+	tasks.overflowPool.requestPermits = platform.NewSemaphore(c.runtime, overflowConcurrency)
 	ctx, cancel := c.runtime.WithCancel(ctx)
 	err := c.watchIntents(ctx, tasks)
 	cancel()
 	// The tasks read the index, which may be closed once Run returns.
-	_ = tasks.finished.WaitUntil(context.Background(), func() bool { return tasks.defaultPool.activeCount.Load()+tasks.timedOutPool.activeCount.Load() == 0 })
+	_ = tasks.finished.WaitUntil(context.Background(), func() bool {
+		return tasks.defaultPool.activeCount.Load()+tasks.timedOutPool.activeCount.Load()+tasks.overflowPool.activeCount.Load() == 0
+	})
 	return err
 }
 
@@ -67,8 +88,9 @@ func (c *Client) watchIntents(ctx context.Context, tasks *resolutionTasks) error
 		due := schedule.selectDueIntents(intents, c.siteActivity.listActiveSites(now, c.tuning.ResolveDelay+4*c.getLatency()), now)
 		c.watchedIntents.Store(new(schedule.watched))
 		var fullPool *resolutionPool
+		firstPool := tasks.choosePool(due)
 		for _, watch := range due {
-			pool := &tasks.defaultPool
+			pool := firstPool
 			if watch.hasTimedOut.Load() {
 				pool = &tasks.timedOutPool
 			}
