@@ -88,6 +88,13 @@ func (w *Window) Release(size int64, duration time.Duration) {
 	w.admitWaiters()
 }
 
+// GetUsedBytes returns the bytes that are admitted and not released.
+func (w *Window) GetUsedBytes() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.usedBytes
+}
+
 // HasShrunk reports whether slow requests have cost the window a quarter of its size.
 func (w *Window) HasShrunk() bool {
 	w.mu.Lock()

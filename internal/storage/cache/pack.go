@@ -22,6 +22,8 @@ const (
 	// packMagic starts a pack and states its format version. Manifests locate the chunks that follow.
 	packMagic       = "SFPACK\x00\x01"
 	maxPackAttempts = 4
+	// firstPackHedgeDelay is the time without progress after which the first pack of a process is sent a second time.
+	firstPackHedgeDelay = 15 * time.Second
 )
 
 // pack is an object of chunks that is being filled.
@@ -190,7 +192,7 @@ func (c *Cache) putPack(ctx context.Context, key string, body []byte) error {
 	backoff := platform.Backoff{Minimum: 20 * time.Millisecond, Maximum: time.Second}
 	for attemptCount := 1; ; attemptCount++ {
 		attemptCtx, cancel := c.config.Runtime.WithTimeout(ctx, 10*transferTimeout)
-		_, err := c.config.Store.Put(attemptCtx, key, body, objectstore.Condition{IfAbsent: true})
+		err := c.attemptPackPut(attemptCtx, key, body)
 		cancel()
 		// The key is random, so only an earlier attempt of this call can have created it.
 		if err == nil || errors.Is(err, objectstore.ErrPreconditionFailed) {
@@ -200,6 +202,23 @@ func (c *Cache) putPack(ctx context.Context, key string, body []byte) error {
 			return err
 		}
 	}
+}
+
+// attemptPackPut hedges a pack that is the only one so far. Until an upload has measured the link, the store's client
+// waits for a silent one as long as the slowest link needs.
+func (c *Cache) attemptPackPut(ctx context.Context, key string, body []byte) (err error) {
+	put := func(ctx context.Context) (objectstore.Version, error) {
+		if index := objectstore.GetAttemptIndex(ctx); index > 1 || index == 1 && c.uploadWindow.GetUsedBytes() > int64(len(body)) {
+			return objectstore.Version{}, errors.New("a hedged put would share the link with others")
+		}
+		return c.config.Store.Put(ctx, key, body, objectstore.Condition{IfAbsent: true})
+	}
+	if c.uploadedBytes.Load() == 0 {
+		_, err = objectstore.Hedge(ctx, c.config.Runtime, firstPackHedgeDelay, put)
+	} else {
+		_, err = put(ctx)
+	}
+	return err
 }
 
 // journalUploadedPack lets an upload resume after a restart. Without the record, it repeats the pack.
