@@ -5,5 +5,6 @@
 - **Fix:** Such a write gets the space of a reserve file, which also lets the cache record its evictions, and otherwise waits (`kv/space.go`). An index that waits cannot follow the feed, so after 5 s the gateway ends each client's connection at its next request, until there is space.
 - **Test:** `full_disk_ends_gateway.py`, and `full_disk_serves_old_version.py`, whose program also takes the reserve.
 - **Cost:** 16 MiB of disk.
-- **Limits:** After those 5 s the process still exits if it is being stopped, or is the primary of a protected pair, whose standby then takes over. It also exits if a file system reports the lack of space only at a sync, which cannot be repeated safely.
-  `damage/full_disk_ends_stopping_gateway.py` is an expected failure for the first case.
+- **Limits:** After those 5 s the process still exits if it is the primary of a protected pair, whose standby then takes over. It also exits if a file system reports the lack of space only at a sync, which cannot be repeated safely.
+- **Second fix:** A gateway that is stopped during that wait logs a warning and exits with status 0, without closing its stores. The next start recovers as after a kill; there is no other cost.
+  `damage/full_disk_ends_stopping_gateway.py` failed before.

@@ -76,6 +76,8 @@ type gateway struct {
 	hasOpenedInOutage atomic.Bool
 
 	stop context.CancelCauseFunc
+	// abandonIfStopping reports whether the process is being stopped. If so, Run returns without closing the stores.
+	abandonIfStopping func() bool
 	// damagedStoreName is the store that ended the previous start, if any.
 	damagedStoreName string
 	// rebuiltNames are the files and stores whose damage is not reported yet.
@@ -266,7 +268,7 @@ func (g *gateway) newSiteConfig(ctx context.Context, isNew bool) (_ site.Config,
 	if err := site.DetectPartialRestore(siteConfig.Cache.Disk); err != nil {
 		return siteConfig, err
 	}
-	g.spaceGuard = kv.NewSpaceGuard(siteConfig.Cache.Disk, g.logger, func() bool { return ctx.Err() == nil && !g.canPeerTakeOver() })
+	g.spaceGuard = kv.NewSpaceGuard(siteConfig.Cache.Disk, g.logger, func() bool { return g.abandonIfStopping() || ctx.Err() == nil && !g.canPeerTakeOver() })
 	if siteConfig.Index.KV, err = g.openKeyValueStore("index", int64(c.Index.Memory)); err != nil {
 		return siteConfig, err
 	}

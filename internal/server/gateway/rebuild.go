@@ -36,7 +36,7 @@ func Run(ctx context.Context, configuration *config.Config, release string, hold
 	for damagedName := ""; ; {
 		runContext, stop := context.WithCancelCause(ctx)
 		g := &gateway{configuration: configuration, release: release, holdSocket: holdSocket, logger: logger.With("site", configuration.Site), stop: stop, damagedStoreName: damagedName}
-		err := g.run(runContext)
+		err := g.runUntilAbandoned(ctx, runContext)
 		stop(err)
 		if addition, isAdded := errors.AsType[*pairAddition](context.Cause(runContext)); isAdded && ctx.Err() == nil {
 			g.logger.Info(addition.Error(), "peer", addition.pair.Peer)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"sitefs/internal/platform"
@@ -31,4 +32,23 @@ func (g *gateway) waitUntilCurrent(ctx context.Context) error {
 		return err
 	}
 	return g.term.WaitUntilCurrent(ctx)
+}
+
+// runUntilAbandoned is run, except that it does not wait for a full disk once processContext has ended. Every
+// acknowledged save is durable, so the next start recovers as after a kill.
+func (g *gateway) runUntilAbandoned(processContext, runContext context.Context) error {
+	results := make(chan error, 2)
+	abandon := sync.OnceFunc(func() {
+		g.logger.Warn("stopping without closing the key-value stores, because the disk of state_directory is full")
+		results <- nil
+	})
+	g.abandonIfStopping = func() bool {
+		isStopping := processContext.Err() != nil
+		if isStopping {
+			abandon()
+		}
+		return isStopping
+	}
+	go func() { results <- g.run(runContext) }()
+	return <-results
 }
