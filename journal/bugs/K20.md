@@ -10,7 +10,7 @@
 - **Its cost:** A second `fdatasync` for each group commit, and in a pair a second round trip. A script that wrote and synced the two files took 0.9 ms instead of 0.4 ms (median of 300, ext4 on a loaded virtual machine).
   [Performance](../../docs/performance.md#the-current-version) has the cost of all fixes together.
 - **Later:** A small round now [needs one sync](../one-sync.md#the-mirror), with the same protection.
-- **Limits:** Damage to both a segment and its mirror, or a mirror that a full disk refused, is reported only as far as the first fix shows it. A pair does not repair a damaged file from the standby, which no promise says; the loss is reported.
+- **Limits:** Damage to both a segment and its mirror, or a mirror that a full disk refused, is reported only as far as the first fix shows it.
 - **Still open:** Zeros over the end of both files leave the bytes of a journal that never had the save. `overwritten_journal_and_mirror_hide_loss.py` is an expected failure.
 - **Regression, fixed:** The write log put the first MiB of every save into journal payloads, so lost segments took large saves that 9e351ba had salvaged. A save that exceeds 1 MiB now moves those bytes to its blob file
   (`lost_segments_take_large_save.py`, `TestMissingJournalSegmentsAreReportedByPath`). That writes up to 1 MiB twice; the time was not measured.
@@ -20,3 +20,4 @@
   `overwritten_journal_and_mirror_hide_loss.py`, which failed before, and `TestLossOfTheSameFramesFromSegmentAndMirrorIsReported` show it.
 - **Its cost:** One write of 12 bytes for each group commit, without a sync; the time was not measured. So a power loss can still hide such double damage to the last 30 s, and so can a takeover.
 - **Expected failure:** `damage/lost_segments_take_small_save.py`. A fix would write every small save twice, and was not built.
+- **In a pair** the peer now [stores its own copy](journal-37.md#second-fix-no-handover) of such saves.

@@ -1,5 +1,11 @@
 package cache
 
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
 // Each writer may use a share of what the others leave free in the journal, in bytes and in records. So
 // the one that fills the journal is slowed down and then refused, and the others' saves still fit.
 
@@ -12,8 +18,7 @@ type Writer struct {
 	User   string
 }
 
-// account is the use of the journal by one Writer. What an earlier process wrote belongs to none.
-// Guarded by Cache.mu.
+// account is the use of the journal by one Writer. Guarded by Cache.mu.
 type account struct {
 	writer                  Writer
 	blobBytes, contentCount int64
@@ -37,11 +42,29 @@ func (w *WorkingCopy) SetWriter(writer Writer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.chargeAccount(w.account, -1, 0, 0)
+	w.account = c.getAccount(writer)
+	w.account.referenceCount++
+}
+
+// getAccount creates the account if necessary. It requires c.mu, and the caller adds a reference.
+func (c *Cache) getAccount(writer Writer) *account {
 	if c.accounts[writer] == nil {
 		c.accounts[writer] = &account{writer: writer}
 	}
-	w.account = c.accounts[writer]
-	w.account.referenceCount++
+	return c.accounts[writer]
+}
+
+// chargeRecoveredBlobs charges each blob to the writer of the first content that has it. The blobs have their final sizes.
+func (c *Cache) chargeRecoveredBlobs() {
+	byRecordID := func(a, b *localContent) int { return cmp.Compare(a.record.id, b.record.id) }
+	for _, local := range slices.SortedFunc(maps.Values(c.contents), byRecordID) {
+		for _, b := range local.blobs {
+			if b.account == nil {
+				b.account = local.account
+				c.chargeAccount(b.account, 1, b.checksums.Size, 0)
+			}
+		}
+	}
 }
 
 // chargeAccount adds to the counts of a, which may be nil. It requires c.mu.

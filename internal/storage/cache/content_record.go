@@ -100,6 +100,9 @@ func decodeExtent(part *record.Extent, offset int64, bases []*record.Content, ge
 // encode completes r for local.
 func (r *contentRecord) encode(local *localContent) journal.Record {
 	message, size := &record.LocalContent{LocalId: local.id}, local.extents.getSize()
+	if local.account != nil {
+		message.WriterDevice, message.WriterUser = local.account.writer.Device[:], []byte(local.account.writer.User)
+	}
 	changed := []byteRange{{0, size}}
 	if r.parent != nil {
 		message.ParentLocalId = r.parent.localID
@@ -148,6 +151,10 @@ func (c *Cache) recoverContent(id journal.ID, data []byte, getBlob func(id uint6
 		local.extents = append(local.extents, decoded)
 	}
 	local.blobs = c.retainBlobs(local.extents)
+	if len(message.WriterDevice) == len(Writer{}.Device) {
+		local.account = c.getAccount(Writer{[16]byte(message.WriterDevice), string(message.WriterUser)})
+		c.chargeAccount(local.account, 1, 0, 1)
+	}
 	c.addContent(local)
 	return nil
 }

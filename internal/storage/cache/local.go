@@ -19,7 +19,7 @@ type localContent struct {
 	blobs   []*blob
 	// sealNumber is Cache.sealCount after the content was sealed, or 0 if it was recovered.
 	sealNumber uint64
-	// origin and account are nil if the content was recovered.
+	// origin is nil if the content was recovered, and account if it has no writer.
 	origin  *origin
 	account *account
 	record  *contentRecord
@@ -148,6 +148,7 @@ func (c *Cache) recoverContents() error {
 	if err := c.recoverWriteLogs(getBlob); err != nil {
 		return err
 	}
+	c.chargeRecoveredBlobs()
 	fileIDs, err := c.blobFiles.List()
 	if err != nil {
 		return err

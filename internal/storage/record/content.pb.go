@@ -30,6 +30,9 @@ type LocalContent struct {
 	Bases []*Content `protobuf:"bytes,3,rep,name=bases,proto3" json:"bases,omitempty"`
 	// An earlier record, which stays live. An extent with base number 2^32 - 1 repeats its extents there.
 	ParentLocalId uint64 `protobuf:"fixed64,70,opt,name=parent_local_id,json=parentLocalId,proto3" json:"parent_local_id,omitempty"`
+	// Whose share of the journal the content uses. The gateway's own content has no device.
+	WriterDevice  []byte `protobuf:"bytes,71,opt,name=writer_device,json=writerDevice,proto3" json:"writer_device,omitempty"`
+	WriterUser    []byte `protobuf:"bytes,72,opt,name=writer_user,json=writerUser,proto3" json:"writer_user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +93,20 @@ func (x *LocalContent) GetParentLocalId() uint64 {
 		return x.ParentLocalId
 	}
 	return 0
+}
+
+func (x *LocalContent) GetWriterDevice() []byte {
+	if x != nil {
+		return x.WriterDevice
+	}
+	return nil
+}
+
+func (x *LocalContent) GetWriterUser() []byte {
+	if x != nil {
+		return x.WriterUser
+	}
+	return nil
 }
 
 // Extent is a run of bytes from a blob, from a stored content or, with neither, of zeros.
@@ -476,12 +493,15 @@ var File_content_proto protoreflect.FileDescriptor
 
 const file_content_proto_rawDesc = "" +
 	"\n" +
-	"\rcontent.proto\x12\rsitefs.record\x1a\ventry.proto\"\xb0\x01\n" +
+	"\rcontent.proto\x12\rsitefs.record\x1a\ventry.proto\"\xf6\x01\n" +
 	"\fLocalContent\x12\x19\n" +
 	"\blocal_id\x18\x01 \x01(\x06R\alocalId\x12/\n" +
 	"\aextents\x18\x02 \x03(\v2\x15.sitefs.record.ExtentR\aextents\x12,\n" +
 	"\x05bases\x18\x03 \x03(\v2\x16.sitefs.record.ContentR\x05bases\x12&\n" +
-	"\x0fparent_local_id\x18F \x01(\x06R\rparentLocalId\"{\n" +
+	"\x0fparent_local_id\x18F \x01(\x06R\rparentLocalId\x12#\n" +
+	"\rwriter_device\x18G \x01(\fR\fwriterDevice\x12\x1f\n" +
+	"\vwriter_user\x18H \x01(\fR\n" +
+	"writerUser\"{\n" +
 	"\x06Extent\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x17\n" +
 	"\ablob_id\x18\x02 \x01(\x06R\x06blobId\x12\x1f\n" +
