@@ -15,3 +15,11 @@
 - **Tests:** `TestSaveInAnOverwrittenBatchIsPublishedAgain`; `lost_feed_end_forks_feed.py`, `long_fork_loses_changes.py`.
 - **Cost and limits:** One listing per 1,000 batches after an index is discarded, which delays the start by at most 10 s. Until the repair, the offices on the two sides of the fork do not see each other's changes. Changes that were only in batches of which no copy exists are lost with them.
 - **Expected failure:** `stale_saves/lost_feed_end_goes_unnoticed.py`, for lost batches of which no copy exists.
+
+## Status objects as witnesses
+
+- **Fix:** Before its first append, a gateway that starts with an index compares the status objects with the end of the feed, as the tools do, and stops if one is ahead (`feed/lost_end.go`).
+- **Test:** `TestStartingGatewayStopsIfASiteHasAppliedALostEnd`, which failed without it.
+- **Cost:** One listing and one read per site at each start. After a repair, status objects from the other side of the fork have to be deleted.
+- **Failed attempt:** A last status object at each stop. The expected failure kills its gateway, so it still failed.
+- **Remains:** Batches of the last minute, and a sequencer, a new gateway or one that returns from an outage without a restart.

@@ -100,6 +100,11 @@ func (c *Client) shouldTakeOver() (shouldAppend, isPreemptive bool) {
 
 // sweepInbox makes this gateway the sequencer of the inbox when nothing else is.
 func (c *Client) sweepInbox(ctx context.Context) error {
+	if position := c.follower.startCursor.Position; position > 0 { // An empty index is how a volume goes on after a restore.
+		if err := c.log.checkSitePositions(ctx, position); err != nil {
+			return err
+		}
+	}
 	reader := newInboxReader(c.bucket)
 	for {
 		start, pause := c.runtime.Now(), inboxCheckInterval
