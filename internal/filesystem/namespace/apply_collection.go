@@ -11,11 +11,24 @@ func (a applier) applyCollection(collection *record.Collection) {
 		return
 	}
 	previous := a.GetCollection()
-	a.PutCollection(&record.Collection{
+	next := &record.Collection{
 		Id: collection.Id, CutoffTime: max(collection.CutoffTime, previous.GetCutoffTime()),
 		Sequence: a.sequence, CollectedGeneration: previous.GetCollectedGeneration(),
 		HandoffCutoffTime: max(collection.HandoffCutoffTime, previous.GetHandoffCutoffTime()), Release: collection.Release,
-	})
+	}
+	switch isRepeated := collection.Id == previous.GetId(); {
+	case a.GetFormatVersion() < FormatVersion5:
+	case collection.IsWithdrawal && !isRepeated: // Another collector may be deleting.
+		return
+	case collection.IsWithdrawal:
+		next.CutoffTime, next.HandoffCutoffTime, next.Release = previous.PreviousCutoffTime, previous.PreviousHandoffCutoffTime, nil
+		fallthrough
+	case isRepeated:
+		next.PreviousCutoffTime, next.PreviousHandoffCutoffTime = previous.PreviousCutoffTime, previous.PreviousHandoffCutoffTime
+	default:
+		next.PreviousCutoffTime, next.PreviousHandoffCutoffTime = previous.GetCutoffTime(), previous.GetHandoffCutoffTime()
+	}
+	a.PutCollection(next)
 }
 
 func (a applier) applyCollectedTombstone(collected *record.CollectedTombstone) {

@@ -150,13 +150,16 @@ func (w *Workspace) NewCollector(collectorConfig collector.Config) (_ *collector
 	}, nil
 }
 
-// runWithFeed follows the feed for as long as task runs.
+// runWithFeed follows the feed for as long as task runs, also while it cleans up after ctx has ended.
 func runWithFeed(ctx context.Context, client *feed.Client, task func(context.Context) error) error {
-	feedContext, stopFeed := context.WithCancel(ctx)
+	feedContext, stopFeed := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopFeed()
 	var taskErr error
-	err := platform.RunTasks(feedContext, platform.System{}, client.Run, func(ctx context.Context) error {
+	err := platform.RunTasks(feedContext, platform.System{}, client.Run, func(runContext context.Context) error {
 		defer stopFeed()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(runContext, cancel)()
 		if taskErr = client.WaitCaughtUp(ctx); taskErr == nil {
 			taskErr = task(ctx)
 		}

@@ -27,7 +27,7 @@ type Collection struct {
 	// Random. A collector deletes only while the last collection is its own.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Entry objects that were replaced before this time (Unix nanoseconds on the store's clock) may be
-	// deleted. It never decreases.
+	// deleted. Only a withdrawal lowers it.
 	CutoffTime int64 `protobuf:"varint,2,opt,name=cutoff_time,json=cutoffTime,proto3" json:"cutoff_time,omitempty"`
 	// The feed sequence of the record. Set by the apply function.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -36,8 +36,13 @@ type Collection struct {
 	// Like cutoff_time, for handoff versions.
 	HandoffCutoffTime int64    `protobuf:"varint,40,opt,name=handoff_cutoff_time,json=handoffCutoffTime,proto3" json:"handoff_cutoff_time,omitempty"`
 	Release           *Release `protobuf:"bytes,41,opt,name=release,proto3" json:"release,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From format version 5: the collector with this ID has deleted nothing, and the cutoffs return to the previous ones.
+	IsWithdrawal bool `protobuf:"varint,150,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
+	// From format version 5: the cutoffs before the first record with this ID. Set by the apply function.
+	PreviousCutoffTime        int64 `protobuf:"varint,151,opt,name=previous_cutoff_time,json=previousCutoffTime,proto3" json:"previous_cutoff_time,omitempty"`
+	PreviousHandoffCutoffTime int64 `protobuf:"varint,152,opt,name=previous_handoff_cutoff_time,json=previousHandoffCutoffTime,proto3" json:"previous_handoff_cutoff_time,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Collection) Reset() {
@@ -110,6 +115,27 @@ func (x *Collection) GetRelease() *Release {
 		return x.Release
 	}
 	return nil
+}
+
+func (x *Collection) GetIsWithdrawal() bool {
+	if x != nil {
+		return x.IsWithdrawal
+	}
+	return false
+}
+
+func (x *Collection) GetPreviousCutoffTime() int64 {
+	if x != nil {
+		return x.PreviousCutoffTime
+	}
+	return 0
+}
+
+func (x *Collection) GetPreviousHandoffCutoffTime() int64 {
+	if x != nil {
+		return x.PreviousHandoffCutoffTime
+	}
+	return 0
 }
 
 // Release ends the retention of the handoff versions that were replaced before cutoff_time.
@@ -576,7 +602,7 @@ var File_collection_proto protoreflect.FileDescriptor
 
 const file_collection_proto_rawDesc = "" +
 	"\n" +
-	"\x10collection.proto\x12\rsitefs.record\x1a\ventry.proto\"\xee\x01\n" +
+	"\x10collection.proto\x12\rsitefs.record\x1a\ventry.proto\"\x89\x03\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
@@ -585,7 +611,10 @@ const file_collection_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x121\n" +
 	"\x14collected_generation\x18\x04 \x01(\x04R\x13collectedGeneration\x12.\n" +
 	"\x13handoff_cutoff_time\x18( \x01(\x03R\x11handoffCutoffTime\x120\n" +
-	"\arelease\x18) \x01(\v2\x16.sitefs.record.ReleaseR\arelease\"[\n" +
+	"\arelease\x18) \x01(\v2\x16.sitefs.record.ReleaseR\arelease\x12$\n" +
+	"\ris_withdrawal\x18\x96\x01 \x01(\bR\fisWithdrawal\x121\n" +
+	"\x14previous_cutoff_time\x18\x97\x01 \x01(\x03R\x12previousCutoffTime\x12@\n" +
+	"\x1cprevious_handoff_cutoff_time\x18\x98\x01 \x01(\x03R\x19previousHandoffCutoffTime\"[\n" +
 	"\aRelease\x12/\n" +
 	"\x06scopes\x18\x01 \x03(\v2\x17.sitefs.record.FileNameR\x06scopes\x12\x1f\n" +
 	"\vcutoff_time\x18\x02 \x01(\x03R\n" +

@@ -1600,6 +1600,8 @@ type SiteStatus struct {
 	Details                     *SiteDetails `protobuf:"bytes,20,opt,name=details,proto3" json:"details,omitempty"`
 	// Only in the status object, never in the feed.
 	UnstoredFiles []*UnstoredChange `protobuf:"bytes,80,rep,name=unstored_files,json=unstoredFiles,proto3" json:"unstored_files,omitempty"`
+	// The latest periods in which the gateway's clock differed from the store's, oldest first.
+	ClockErrors   []*ClockError `protobuf:"bytes,160,rep,name=clock_errors,json=clockErrors,proto3" json:"clock_errors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1714,6 +1716,13 @@ func (x *SiteStatus) GetDetails() *SiteDetails {
 func (x *SiteStatus) GetUnstoredFiles() []*UnstoredChange {
 	if x != nil {
 		return x.UnstoredFiles
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetClockErrors() []*ClockError {
+	if x != nil {
+		return x.ClockErrors
 	}
 	return nil
 }
@@ -1976,6 +1985,68 @@ func (x *SiteDetails) GetIsProtected() bool {
 	return false
 }
 
+// ClockError is a period in which a gateway's clock was ahead of the store's by offset_nanoseconds, which may be negative.
+type ClockError struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first and the last comparison that found it, in Unix nanoseconds on the store's clock.
+	StartTime         int64 `protobuf:"varint,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime           int64 `protobuf:"varint,2,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	OffsetNanoseconds int64 `protobuf:"varint,3,opt,name=offset_nanoseconds,json=offsetNanoseconds,proto3" json:"offset_nanoseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ClockError) Reset() {
+	*x = ClockError{}
+	mi := &file_feed_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockError) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockError) ProtoMessage() {}
+
+func (x *ClockError) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockError.ProtoReflect.Descriptor instead.
+func (*ClockError) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ClockError) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *ClockError) GetEndTime() int64 {
+	if x != nil {
+		return x.EndTime
+	}
+	return 0
+}
+
+func (x *ClockError) GetOffsetNanoseconds() int64 {
+	if x != nil {
+		return x.OffsetNanoseconds
+	}
+	return 0
+}
+
 var File_feed_proto protoreflect.FileDescriptor
 
 const file_feed_proto_rawDesc = "" +
@@ -2137,7 +2208,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x1cKIND_REPLACED_AUXILIARY_FILE\x10Z\x12\"\n" +
 	"\x1eKIND_POSSIBLY_INTERRUPTED_SAVE\x10[\x12\x18\n" +
 	"\x14KIND_REPLACED_STREAM\x10\\\x12\x16\n" +
-	"\x12KIND_UNPROVEN_SAVE\x10_\"\xf7\x03\n" +
+	"\x12KIND_UNPROVEN_SAVE\x10_\"\xb6\x04\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
@@ -2153,7 +2224,8 @@ const file_feed_proto_rawDesc = "" +
 	"is_retired\x18\n" +
 	" \x01(\bR\tisRetired\x124\n" +
 	"\adetails\x18\x14 \x01(\v2\x1a.sitefs.record.SiteDetailsR\adetails\x12D\n" +
-	"\x0eunstored_files\x18P \x03(\v2\x1d.sitefs.record.UnstoredChangeR\runstoredFiles\"\xe6\x01\n" +
+	"\x0eunstored_files\x18P \x03(\v2\x1d.sitefs.record.UnstoredChangeR\runstoredFiles\x12=\n" +
+	"\fclock_errors\x18\xa0\x01 \x03(\v2\x19.sitefs.record.ClockErrorR\vclockErrors\"\xe6\x01\n" +
 	"\x0eUnstoredChange\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
@@ -2181,7 +2253,13 @@ const file_feed_proto_rawDesc = "" +
 	"\x11block_list_digest\x18( \x01(\x06R\x0fblockListDigest\x12\x1f\n" +
 	"\vpair_member\x18P \x01(\tR\n" +
 	"pairMember\x12!\n" +
-	"\fis_protected\x18Q \x01(\bR\visProtectedB Z\x1esitefs/internal/storage/recordb\x06proto3"
+	"\fis_protected\x18Q \x01(\bR\visProtected\"u\n" +
+	"\n" +
+	"ClockError\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x01 \x01(\x03R\tstartTime\x12\x19\n" +
+	"\bend_time\x18\x02 \x01(\x03R\aendTime\x12-\n" +
+	"\x12offset_nanoseconds\x18\x03 \x01(\x03R\x11offsetNanosecondsB Z\x1esitefs/internal/storage/recordb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once
@@ -2196,7 +2274,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_feed_proto_goTypes = []any{
 	(DirectoryOperation_Kind)(0), // 0: sitefs.record.DirectoryOperation.Kind
 	(Report_Kind)(0),             // 1: sitefs.record.Report.Kind
@@ -2214,46 +2292,48 @@ var file_feed_proto_goTypes = []any{
 	(*SiteStatus)(nil),           // 13: sitefs.record.SiteStatus
 	(*UnstoredChange)(nil),       // 14: sitefs.record.UnstoredChange
 	(*SiteDetails)(nil),          // 15: sitefs.record.SiteDetails
-	(*Entry)(nil),                // 16: sitefs.record.Entry
-	(*Collection)(nil),           // 17: sitefs.record.Collection
-	(*CollectedTombstone)(nil),   // 18: sitefs.record.CollectedTombstone
-	(*Metadata)(nil),             // 19: sitefs.record.Metadata
-	(*FileName)(nil),             // 20: sitefs.record.FileName
-	(*Version)(nil),              // 21: sitefs.record.Version
-	(*Content)(nil),              // 22: sitefs.record.Content
+	(*ClockError)(nil),           // 16: sitefs.record.ClockError
+	(*Entry)(nil),                // 17: sitefs.record.Entry
+	(*Collection)(nil),           // 18: sitefs.record.Collection
+	(*CollectedTombstone)(nil),   // 19: sitefs.record.CollectedTombstone
+	(*Metadata)(nil),             // 20: sitefs.record.Metadata
+	(*FileName)(nil),             // 21: sitefs.record.FileName
+	(*Version)(nil),              // 22: sitefs.record.Version
+	(*Content)(nil),              // 23: sitefs.record.Content
 }
 var file_feed_proto_depIdxs = []int32{
 	3,  // 0: sitefs.record.Batch.submissions:type_name -> sitefs.record.Submission
 	4,  // 1: sitefs.record.Submission.records:type_name -> sitefs.record.Record
 	6,  // 2: sitefs.record.Record.intent:type_name -> sitefs.record.Intent
-	16, // 3: sitefs.record.Record.outcome:type_name -> sitefs.record.Entry
+	17, // 3: sitefs.record.Record.outcome:type_name -> sitefs.record.Entry
 	7,  // 4: sitefs.record.Record.metadata_change:type_name -> sitefs.record.MetadataChange
 	11, // 5: sitefs.record.Record.directory_operation:type_name -> sitefs.record.DirectoryOperation
 	12, // 6: sitefs.record.Record.report:type_name -> sitefs.record.Report
 	13, // 7: sitefs.record.Record.site_status:type_name -> sitefs.record.SiteStatus
-	16, // 8: sitefs.record.Record.adoption:type_name -> sitefs.record.Entry
+	17, // 8: sitefs.record.Record.adoption:type_name -> sitefs.record.Entry
 	5,  // 9: sitefs.record.Record.imported_object:type_name -> sitefs.record.ImportedObject
-	17, // 10: sitefs.record.Record.collection:type_name -> sitefs.record.Collection
-	18, // 11: sitefs.record.Record.collected_tombstone:type_name -> sitefs.record.CollectedTombstone
-	16, // 12: sitefs.record.Intent.deferred_outcome:type_name -> sitefs.record.Entry
-	19, // 13: sitefs.record.MetadataChange.metadata:type_name -> sitefs.record.Metadata
-	20, // 14: sitefs.record.MetadataChange.previous_names:type_name -> sitefs.record.FileName
-	20, // 15: sitefs.record.MetadataChange.document_names:type_name -> sitefs.record.FileName
-	19, // 16: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
+	18, // 10: sitefs.record.Record.collection:type_name -> sitefs.record.Collection
+	19, // 11: sitefs.record.Record.collected_tombstone:type_name -> sitefs.record.CollectedTombstone
+	17, // 12: sitefs.record.Intent.deferred_outcome:type_name -> sitefs.record.Entry
+	20, // 13: sitefs.record.MetadataChange.metadata:type_name -> sitefs.record.Metadata
+	21, // 14: sitefs.record.MetadataChange.previous_names:type_name -> sitefs.record.FileName
+	21, // 15: sitefs.record.MetadataChange.document_names:type_name -> sitefs.record.FileName
+	20, // 16: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
 	10, // 17: sitefs.record.Directory.streams:type_name -> sitefs.record.InlineStream
 	0,  // 18: sitefs.record.DirectoryOperation.kind:type_name -> sitefs.record.DirectoryOperation.Kind
-	19, // 19: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
+	20, // 19: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
 	10, // 20: sitefs.record.DirectoryOperation.streams:type_name -> sitefs.record.InlineStream
 	1,  // 21: sitefs.record.Report.kind:type_name -> sitefs.record.Report.Kind
-	21, // 22: sitefs.record.Report.version:type_name -> sitefs.record.Version
-	22, // 23: sitefs.record.Report.damaged_content:type_name -> sitefs.record.Content
+	22, // 22: sitefs.record.Report.version:type_name -> sitefs.record.Version
+	23, // 23: sitefs.record.Report.damaged_content:type_name -> sitefs.record.Content
 	15, // 24: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
 	14, // 25: sitefs.record.SiteStatus.unstored_files:type_name -> sitefs.record.UnstoredChange
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	16, // 26: sitefs.record.SiteStatus.clock_errors:type_name -> sitefs.record.ClockError
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -2284,7 +2364,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

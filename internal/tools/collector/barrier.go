@@ -18,6 +18,8 @@ import (
 const (
 	minPollInterval = time.Second
 	maxPollInterval = 5 * time.Second
+	// withdrawalTimeout bounds the delay of an interrupted run's exit.
+	withdrawalTimeout = 5 * time.Second
 )
 
 // holdSet has record.HashHold of the objects that gateways still use.
@@ -32,17 +34,17 @@ func (c *Collector) condemn(ctx context.Context) (id uint64, holds holdSet, err 
 	c.setPhase(PhaseWait)
 	id = platform.NewID(c.config.Runtime)
 	if err := c.publishCollection(ctx, id); err != nil {
-		return 0, nil, err
+		return id, nil, err
 	}
 	var disks []fleet.Disk
 	backoff := platform.Backoff{Minimum: minPollInterval, Maximum: maxPollInterval}
 	for deadline := c.config.Runtime.Now().Add(c.config.WaitTimeout); ; {
 		collection, err := c.getOwnCollection(id)
 		if err != nil {
-			return 0, nil, err
+			return id, nil, err
 		}
 		if disks, err = fleet.ListDisks(ctx, c.config.Runtime, c.config.Store, disks); err != nil {
-			return 0, nil, err
+			return id, nil, err
 		}
 		holds, awaited, err := c.checkAcknowledgements(disks, collection.Sequence)
 		c.updateProgress(func(progress *Progress) { progress.AwaitedGateways = awaited })
@@ -51,10 +53,10 @@ func (c *Collector) condemn(ctx context.Context) (id uint64, holds holdSet, err 
 		}
 		remaining := deadline.Sub(c.config.Runtime.Now())
 		if remaining <= 0 {
-			return 0, nil, fmt.Errorf("%w within %v: %s", ErrNotAcknowledged, c.config.WaitTimeout, strings.Join(awaited, "; "))
+			return id, nil, fmt.Errorf("%w within %v: %s", ErrNotAcknowledged, c.config.WaitTimeout, strings.Join(awaited, "; "))
 		}
 		if err := platform.Sleep(ctx, c.config.Runtime, min(remaining, backoff.Next(c.config.Runtime))); err != nil {
-			return 0, nil, err
+			return id, nil, err
 		}
 	}
 }
@@ -63,6 +65,17 @@ func (c *Collector) publishCollection(ctx context.Context, id uint64) error {
 	collection := proto.CloneOf(c.condemnation)
 	collection.Id = id
 	return c.config.Feed.Publish(ctx, &record.Record{Kind: &record.Record_Collection{Collection: collection}})
+}
+
+// withdrawCollection lets history offer again what the collection id has condemned. Nothing must have been deleted under it.
+func (c *Collector) withdrawCollection(ctx context.Context, id uint64) error {
+	ctx, cancel := c.config.Runtime.WithTimeout(context.WithoutCancel(ctx), withdrawalTimeout)
+	defer cancel()
+	withdrawal := &record.Collection{Id: id, IsWithdrawal: true}
+	if err := c.config.Feed.Publish(ctx, &record.Record{Kind: &record.Record_Collection{Collection: withdrawal}}); err != nil {
+		return fmt.Errorf("withdraw the collection, whose versions restores no longer offer: %w", err)
+	}
+	return nil
 }
 
 func (c *Collector) getOwnCollection(id uint64) (*record.Collection, error) {

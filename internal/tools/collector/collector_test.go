@@ -174,14 +174,20 @@ func TestSilentSiteBlocksUntilRetired(t *testing.T) {
 				saveTwice(f, "a")
 				register(f)
 				passRetention()
+				findReplacedVersion := func() error {
+					_, err := f.History.FindVersion(t.Context(), f.GetEntry("a"), time.Unix(0, f.GetEntry("a").Version.SaveTime-1))
+					return err
+				}
+				errDuringWait := make(chan error, 1)
+				time.AfterFunc(newConfig(f).WaitTimeout/2, func() { errDuringWait <- findReplacedVersion() })
 				_, err := runCollector(f, newConfig(f))
 				require.ErrorIs(t, err, ErrNotAcknowledged)
 				require.ErrorContains(t, err, `"paris"`)
 				require.Len(t, f.ListVersions(record.EntryPrefix), 2)
 
-				// The version is condemned all the same, so a restore must not find it.
-				_, err = f.History.FindVersion(t.Context(), f.GetEntry("a"), time.Unix(0, f.GetEntry("a").Version.SaveTime-1))
-				require.ErrorIs(t, err, history.ErrExpired)
+				// A restore must not find the version while it is condemned, and finds it once the run has withdrawn that.
+				require.ErrorIs(t, <-errDuringWait, history.ErrExpired)
+				require.NoError(t, findReplacedVersion())
 				publishStatus(f, true)
 				requireCounts(f, newConfig(f), 1, 1, 0)
 			})

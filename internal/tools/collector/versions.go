@@ -48,11 +48,15 @@ func (c *Collector) collectVersions(ctx context.Context) error {
 	if err != nil || !hasPlan.Load() && len(expiredDrafts) == 0 {
 		return err
 	}
+	// A collection from before format version 5 has no record of the previous cutoffs.
+	canWithdraw := c.config.Index.FormatVersion() >= namespace.FormatVersion5
 	id, holds, err := c.condemn(ctx)
 	if err == nil {
 		err = c.confirmCollection(ctx, id)
 	}
-	if err != nil {
+	if err != nil && canWithdraw {
+		return errors.Join(err, c.withdrawCollection(ctx, id))
+	} else if err != nil {
 		return err
 	}
 	c.setPhase(PhaseDeleteVersions)
