@@ -9,3 +9,10 @@
 - **Cost and limits:** Those files need an earlier time or the dashboard. Each restore first reads 40 s of the feed, for at most 20 s. A past error still leaves no evidence if the site sent no status in those 40 s, if `gc` has trimmed them, or if every site had it, which looks like a wrong clock of the store.
 - **Second fix:** Those files are skipped in the last case too; see [provenance](../provenance.md). Tests: `only_clock_misleads_restore.py`, `TestClockErrorOfTheOnlySiteIsFound`.
 - **Expected failure for what remains:** `restore/later_clock_error_misleads_restore.py`. The gateway with the wrong clock starts 22 s after the time of the restore, and the file stayed encrypted.
+
+## Errors are recorded
+
+- **Fix:** A gateway compares its clock with the response to each put of its status object, and every later status lists its last 16 errors. A restore skips the files that those misdate.
+- **Cost:** up to about 500 bytes in a status, and one more status when an error begins.
+- **Test:** `restore/later_clock_error_misleads_restore.py`, which failed before, and `TestOnlyAProvenClockErrorStartsAPeriod`.
+- **What remains:** an error that begins and ends while its office is cut off, or between two comparisons, leaves no evidence anywhere.

@@ -158,7 +158,11 @@ func (s *Service) waitForRemoteCloses(ctx context.Context, path string) {
 // runRestore first lets this site store its changes beneath the path, since history is in the store.
 func (s *Service) runRestore(ctx context.Context, job *restore.Job) error {
 	job.ClockOffsets = s.sites.ListWrongClocks(restore.MinClockOffset)
-	if job.Request.VersionID == "" && s.requireStore() == nil {
+	recordedOffsets, err := s.site.FindClockErrors(job.Request.At)
+	if err != nil {
+		return err
+	}
+	if maps.Copy(job.ClockOffsets, recordedOffsets); job.Request.VersionID == "" && s.requireStore() == nil {
 		maps.Copy(job.ClockOffsets, s.findPastClockErrors(ctx, job.Request.At))
 	}
 	s.waitForRemoteCloses(ctx, job.Request.Path)

@@ -75,6 +75,7 @@ type Site struct {
 	acknowledgementKey string
 	outdatedGateways   atomic.Pointer[[]string]
 	disk               diskIdentity
+	clockErrors        clockErrorLog
 	// plainObjects reads adopted content.
 	plainObjects *bucketcopy.Bucket
 	repairer     *repair.Repairer

@@ -41,11 +41,12 @@ func (s *Site) GetStatus() *record.SiteStatus {
 	if s.config.GetDetails != nil {
 		details = s.config.GetDetails()
 	}
+	published, _ := s.getLastStatus(s.config.Name) // An unreadable index stops the gateway.
 	return &record.SiteStatus{
 		Site: s.config.Name, Time: s.config.Runtime.Now().UnixNano(), Sequence: sequence, Digest: digest,
 		DrainedSequence: backlog.DrainedSequence, PendingCount: backlog.PendingCount, PendingBytes: backlog.PendingBytes,
 		OldestPendingAgeNanoseconds: int64(backlog.OldestPendingAge), SupportedFormatVersion: namespace.FormatVersion, Details: details,
-		IsRetired: s.disk.isRetired.Load(),
+		IsRetired: s.disk.isRetired.Load(), ClockErrors: s.clockErrors.listPeriods(published.GetClockErrors()),
 	}
 }
 
@@ -78,8 +79,12 @@ func (s *Site) publishStatuses(ctx context.Context) error {
 		if count%statusesPerObject == 0 || status.OldestPendingAgeNanoseconds > int64(maxUnlistedAge) {
 			status = proto.CloneOf(status)
 			status.UnstoredFiles = s.ListUnstoredFiles()
-			if _, err := s.Store.Put(ctx, formatStatusKey(s.config.Name), record.Encode(status), objectstore.Condition{}); err != nil {
+			sendTime := s.config.Runtime.Now()
+			stored, err := s.Store.Put(ctx, formatStatusKey(s.config.Name), record.Encode(status), objectstore.Condition{})
+			if err != nil {
 				s.config.Logger.Debug("status object was not written", "error", err)
+			} else if s.clockErrors.compareClocks(sendTime, stored.ResponseTime, s.config.Runtime.Now()) {
+				continue // The gateway may be restarted with a corrected clock at any moment.
 			}
 		}
 		// A status that has waited out an outage is out of date, so the next one follows at once.
