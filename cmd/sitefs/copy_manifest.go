@@ -32,7 +32,7 @@ func newCopyManifestCommand() *cobra.Command {
 			}
 			var changedKeys bytes.Buffer
 			if previousPath != "" {
-				previous, err := bucketcopy.ReadListing(previousPath)
+				previous, err := readListing(previousPath)
 				if err != nil {
 					return err
 				}
@@ -59,4 +59,16 @@ func newCopyManifestCommand() *cobra.Command {
 	command.Flags().StringVar(&changedPath, "changed-keys", "", "the `file` for the time and name of each key whose version --previous lacks")
 	command.MarkFlagsRequiredTogether("previous", "changed-keys")
 	return command
+}
+
+func readListing(path string) (bucketcopy.Listing, error) {
+	manifest, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	listing, err := bucketcopy.ParseListing(manifest)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return listing, nil
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/replication/bucketcopy"
 	"sitefs/internal/server/gateway"
 	"sitefs/internal/tools/verifier"
 )
@@ -32,7 +31,7 @@ func newVerifyCommand() *cobra.Command {
 	getTaskName := func([]string) (string, error) { return "verify", nil }
 	return newBucketCommand(command, getTaskName, func(c *bucketCommand, workspace *gateway.Workspace, _ []string) (err error) {
 		if manifestPath != "" {
-			if options.BackupListing, err = bucketcopy.ReadListing(manifestPath); err != nil {
+			if options.BackupListing, err = readListing(manifestPath); err != nil {
 				return err
 			}
 		}

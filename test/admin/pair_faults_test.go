@@ -103,7 +103,9 @@ func (e *editor) requireNothingLost() {
 		for _, conflict := range query[[]api.Conflict](e.f, siteIndex, "conflicts") {
 			assert.True(e.f.t, conflict.HoldsUnsavedContent(), "%+v", conflict)
 		}
-		assert.Empty(e.f.t, query[[]api.Conflict](e.f, siteIndex, "conflicts", "--auxiliary"))
+		for _, notice := range query[[]api.Conflict](e.f, siteIndex, "conflicts", "--auxiliary") { // The document has that of notices-1.
+			assert.True(e.f.t, notice.Kind == api.KindUnprovenSave && notice.Path == documentPath, "%+v", notice)
+		}
 	}
 }
 

@@ -151,6 +151,7 @@ func (c *cell) evaluate(conflicts []api.Conflict) {
 			actual.reportCount++
 		}
 	}
+	actual.unprovenCount = max(0, actual.unprovenCount-unprovenSaveCounts[c.behavior.name])
 	c.result.Counts = countFailures(actual, c.getExpectation(), max(1, c.behavior.maxCopyCount), c.getMaxNoticeCount())
 }
 

@@ -10,6 +10,8 @@ var (
 		"turns": 2, "turns-in-one-office": 2, "turns-large-file": 2, "turns-loading-80-percent": 2, "turns-with-drawing-open": 1,
 		"turns-with-scanner": 1, "turns-with-disposable-files": 2, "turns-after-crash": 1, "turns-while-traveling": 4, "turns-on-two-computers": 2,
 	}
+	// unprovenSaveCounts are the devices that update a database under locks. Each gets one auxiliary notice, which is notices-2.
+	unprovenSaveCounts = map[string]int{"turns-at-database": 2, "database-shared-in-one-office": 3}
 )
 
 // getMaxNoticeCount returns how many notices the cell may leave if it has no collision.

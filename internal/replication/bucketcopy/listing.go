@@ -3,24 +3,22 @@ package bucketcopy
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"sort"
 
 	"sitefs/internal/storage/record"
 )
 
-// Listing holds the entries of a manifest in a local file. It tells whether a version was current when that was written.
+// Listing holds the entries of a manifest in memory. It tells whether a version was current when that was written.
 type Listing []byte
 
-// ReadListing reads the manifest at path. An empty file gives nil.
-func ReadListing(path string) (Listing, error) {
-	manifest, err := os.ReadFile(path)
-	if err != nil || len(manifest) == 0 {
-		return nil, err
+// ParseListing returns nil if manifest is empty.
+func ParseListing(manifest []byte) (Listing, error) {
+	if len(manifest) == 0 {
+		return nil, nil
 	}
 	entries, hasHeader := bytes.CutPrefix(manifest, []byte(manifestHeader))
 	if !hasHeader || len(entries)%entryBytes != 0 {
-		return nil, fmt.Errorf("%w: %s is not the output of `sitefs copy-manifest`", record.ErrCorrupt, path)
+		return nil, fmt.Errorf("%w: expected the output of `sitefs copy-manifest`", record.ErrCorrupt)
 	}
 	return entries, nil
 }
