@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -90,7 +91,7 @@ func (d directoryDisk) Identify(name string) (identity FileIdentity, err error) 
 		identity.FileID = fmt.Sprintf("%d/%d", identity.BirthTime, changeTime)
 	}
 	if bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id"); err == nil {
-		identity.BootID = strings.TrimSpace(string(bootID)) + identifyMount(status.Dev_major, status.Dev_minor)
+		identity.BootID = strings.TrimSpace(string(bootID)) + identifyMount(status.Dev_major, status.Dev_minor) + identifyBtrfsMount(string(d))
 	}
 	return identity, nil
 }
@@ -109,6 +110,30 @@ func identifyMount(major, minor uint32) string {
 		}
 	}
 	return ""
+}
+
+// identifyBtrfsMount is identifyMount for a directory on Btrfs, whose device number is not that of a block device.
+func identifyBtrfsMount(directory string) string {
+	const fileSystemInfoRequest, idOffset = 0x8400941f, 16 // BTRFS_IOC_FS_INFO, and fsid in its result.
+	var statistics unix.Statfs_t
+	if unix.Statfs(directory, &statistics) != nil || uint32(statistics.Type) != unix.BTRFS_SUPER_MAGIC {
+		return ""
+	}
+	descriptor, err := unix.Open(directory, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return ""
+	}
+	defer unix.Close(descriptor)
+	var info [1024]byte
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), fileSystemInfoRequest, uintptr(unsafe.Pointer(&info))); errno != 0 {
+		return ""
+	}
+	id := info[idOffset:]
+	var status unix.Stat_t
+	if unix.Stat(fmt.Sprintf("/sys/fs/btrfs/%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:16]), &status) != nil {
+		return ""
+	}
+	return fmt.Sprintf("/%d", status.Ino)
 }
 
 // identityReserveBytes are allocated beyond the end of an empty file. A program that overwrites the file releases them,

@@ -120,7 +120,7 @@ func (h *fileHandle) gatherFacts() handleFacts {
 		canWrite: h.canWrite, hasWritten: h.hasWritten, hasLocked: h.hasLocked, keepsWriteTime: h.keepWriteTime, repeatsTruncation: h.repeatsTruncation,
 	}
 	if s := h.session; s != nil {
-		facts.isLost = facts.isLost || h.node.record.state.outdatedCount > 0 || s.state.IsIncomplete() || s.isDirty() && s.isLogOutdated
+		facts.isLost = facts.isLost || h.node.record.state.outdatedCount > 0 || s.hasUnrecordedRefusal() || s.isDirty() && s.isLogOutdated
 		facts.isLost = facts.isLost || h.pass.superseded != nil
 	} else {
 		facts.pinned, facts.joinedSaveID = h.getRecordedData(), h.joinedSaveID

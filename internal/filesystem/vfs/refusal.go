@@ -2,11 +2,41 @@ package vfs
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/openfile"
+	"sitefs/internal/filesystem/statecodec"
 )
+
+// recordedRefusalCauses are the values of session.refusalErr that outlive the process. The state has their index.
+var recordedRefusalCauses = []error{ErrIncompleteSave, ErrStreamLimit, ErrTooLarge, ErrDiskFull}
+
+// partialChangeError is the failure of a change that the session's buffer may have in part, and its log lacks.
+type partialChangeError struct{ error }
+
+func (e partialChangeError) Unwrap() error { return e.error }
+
+// findRefusalCause returns the index of s.refusalErr in recordedRefusalCauses, or -1. It needs node.mu.
+func (s *session) findRefusalCause() int {
+	if _, isPartial := errors.AsType[partialChangeError](s.refusalErr); isPartial {
+		return -1
+	}
+	return slices.IndexFunc(recordedRefusalCauses, func(cause error) bool { return errors.Is(s.refusalErr, cause) })
+}
+
+// hasUnrecordedRefusal reports whether another process could not continue s. It needs node.mu.
+func (s *session) hasUnrecordedRefusal() bool {
+	return s.state.IsIncomplete() && s.findRefusalCause() < 0
+}
+
+func (s *session) visitRefusalCause(c *statecodec.Codec) {
+	index := s.findRefusalCause()
+	if statecodec.Integer(c, &index); c.IsDecoding() && index >= 0 && index < len(recordedRefusalCauses) {
+		s.refusalErr = recordedRefusalCauses[index]
+	}
+}
 
 func (h *fileHandle) RecordRefusedWrite(offset, length int64) {
 	h.recordRefusal(newWrite(offset, length))
@@ -30,6 +60,8 @@ func (h *fileHandle) refuseChange(c change, cause error) {
 	s := h.session
 	if !s.state.IsIncomplete() {
 		s.refusalErr = cause
+	} else if _, isPartial := errors.AsType[partialChangeError](cause); isPartial && !s.hasUnrecordedRefusal() {
+		s.refusalErr = partialChangeError{s.refusalErr}
 	}
 	if c.isResize {
 		s.state.RefuseResize(c.End)

@@ -104,7 +104,7 @@ func (r *reopening) listResumableHandles() []*recoveredHandle {
 	}
 	resumable := slices.DeleteFunc(slices.Clone(intact), func(h *recoveredHandle) bool {
 		s := decoded.findSession(h.SessionId)
-		return hasSession(h) && (s == nil || s.state.IsIncomplete() || s.isDirty() && r.findLog(s.recoveryID) == nil || slices.ContainsFunc(s.writers, isLost))
+		return hasSession(h) && (s == nil || s.hasUnrecordedRefusal() || s.isDirty() && r.findLog(s.recoveryID) == nil || slices.ContainsFunc(s.writers, isLost))
 	})
 	if slices.ContainsFunc(resumable, hasSession) {
 		r.decoded = decoded

@@ -16,7 +16,7 @@ import (
 // each other field is recovered.
 
 // stateVersion must change with what this file or openfile.Stream.Visit visits. Handles of any other are not reclaimed.
-const stateVersion = 3
+const stateVersion = 4
 
 // fileState is a node's part of the state. Encoding needs both locks of the node. Decoding makes objects that no node or
 // volume has, that retain nothing, and whose handles have only a recoveryID and the visited fields.
@@ -219,6 +219,7 @@ func (s *session) visit(c *statecodec.Codec) {
 	statecodec.Pointer(c, &s.unfinished.writer, (*fileHandle).visit)
 	statecodec.SharedMessage(c, &s.unfinished.base)
 	c.Bool(&s.unfinished.isOverwrite)
+	s.visitRefusalCause(c)
 	s.evidence.visit(c)
 }
 

@@ -46,14 +46,15 @@ func (h *fileHandle) modify(c change, apply func(*session) error) error {
 		if err == nil {
 			err = h.volume.WaitForBacklog(context.Background(), h.client, false)
 		}
-		if err == nil {
-			err = translateError(apply(s))
+		if err != nil {
+			h.refuseChange(c, err)
+			return err
 		}
-		if err == nil {
+		if err = translateError(apply(s)); err == nil {
 			err = s.appendToLog(writeTime)
 		}
 		if err != nil {
-			h.refuseChange(c, err)
+			h.refuseChange(c, partialChangeError{err})
 			return err
 		}
 		isApplied = true

@@ -90,3 +90,29 @@ func TestFailedWriteThatCannotBeRecordedGetsNoAnswer(t *testing.T) {
 		require.True(t, alice.isDisconnected)
 	})
 }
+
+func TestRefusedWriteOutlastsRestart(t *testing.T) {
+	for _, isRepeated := range []bool{false, true} {
+		for restartCount := range 3 {
+			runWithRestarts(t, func(t *testing.T, alice, bob *testClient, restart func()) {
+				holder, file := bob.open("plan.dwg", forEditing), alice.open("plan.dwg", forOverwriting.asDurable())
+				bob.requireStatus(holder.tryLock(), wire.StatusSuccess)
+				alice.requireStatus(file.tryWrite("v"), wire.StatusFileLockConflict)
+				holder.close()
+				for range restartCount {
+					restart()
+					file = alice.open("plan.dwg", forReconnecting(file))
+					alice.requireStatus(file.tryWriteAtOffset("3", 1), wire.StatusSuccess)
+				}
+				if alice.requireStatus(file.tryWriteAtOffset("2", 1), wire.StatusSuccess); isRepeated {
+					file.write("v")
+					file.close()
+					bob.requireContent("plan.dwg", "v2")
+				} else {
+					file.requireFailedClose()
+					bob.requireContent("plan.dwg", "v1")
+				}
+			})
+		}
+	}
+}
