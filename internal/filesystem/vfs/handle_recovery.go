@@ -359,6 +359,7 @@ func (v *Volume) resumePendingDelete(pending *record.Draft) (isOpen bool) {
 			subject.pendingRemovalIDs[""] = pending.Id
 		default:
 			subject.pendingDeleteID, subject.deleter = pending.Id, new(decodeClient(pending.Client))
+			subject.hasRefusedRecreate.Store(pending.IsRecreateRefused)
 			shown, _ := subject.lookup(view) // The delete meets the same error.
 			if hasWrittenUserStream(pending.Base, shown.Version) {
 				subject.hasRemoteStreamWrite.Store(true)

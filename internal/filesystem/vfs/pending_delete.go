@@ -69,7 +69,7 @@ func (h *fileHandle) recordPendingDelete(ctx context.Context) error {
 		t.putRecord(localKey, &record.Draft{
 			Id: file.pendingDeleteID, DirectoryId: file.key.DirectoryID, Client: encodeClient(*file.deleter),
 			Version: &record.Version{Name: file.name, DataId: namespace.GetDataID(shown.Version)},
-			Base:    base,
+			Base:    base, IsRecreateRefused: file.hasRefusedRecreate.Load() && isRestorable(file.key, namespace.DataSize(shown.Version)),
 		})
 		return err
 	})
@@ -77,6 +77,35 @@ func (h *fileHandle) recordPendingDelete(ctx context.Context) error {
 		return err
 	}
 	return h.volume.sync(ctx)
+}
+
+// amendPendingDelete applies change to the record of n, if it has one. It does not sync, and needs the operationLock.
+func (n *node) amendPendingDelete(t *transaction, change func(pending *record.Draft)) error {
+	localKey := makeLocalKey(pendingDeleteTable, n.pendingDeleteID)
+	pending, err := getRecord[record.Draft](t.View, localKey)
+	if pending != nil {
+		t.AllowOverflow()
+		change(pending)
+		t.putRecord(localKey, pending)
+	}
+	return err
+}
+
+// recordFlushedStream follows a flush through h. A pending delete by its device is meant for that stream too. It needs the
+// operationLock.
+func (h *fileHandle) recordFlushedStream(ctx context.Context) error {
+	file := h.node
+	if h.isDataStream() || file.deleter == nil || !file.deleter.isSameDevice(h.client) {
+		return nil
+	}
+	file.publishStreamDrafts(ctx)
+	return h.volume.updateNode(file, func(t *transaction) error {
+		shown, err := file.lookup(t.View)
+		if err != nil || !namespace.IsLive(shown.Version) || file.hasRemoteStreamWrite.Load() {
+			return err
+		}
+		return file.amendPendingDelete(t, func(pending *record.Draft) { pending.Base = &record.Version{Streams: shown.Version.Streams} })
+	})
 }
 
 func (h *directoryHandle) SetPendingDelete(ctx context.Context, isStream bool, deleter *Client) error {
@@ -202,7 +231,8 @@ func (v *Volume) finishPendingRemoval(ctx context.Context, pending *record.Draft
 	return errors.Join(err, handle.Close(ctx))
 }
 
-// finishPendingDeletes carries out the deletes that were pending when the process ended, except of files with new data.
+// finishPendingDeletes carries out the deletes that were pending when the process ended, except of files with new data
+// or a refused create.
 func (v *Volume) finishPendingDeletes() error {
 	deletes, err := v.listDrafts(pendingDeleteTable)
 	for _, pending := range slices.DeleteFunc(deletes, v.resumePendingDelete) {
@@ -213,7 +243,7 @@ func (v *Volume) finishPendingDeletes() error {
 			}
 		}
 		v.updateRecords(func(t *transaction) error {
-			if t.PutLocal(makeLocalKey(pendingDeleteTable, pending.Id), nil); !isFile {
+			if t.PutLocal(makeLocalKey(pendingDeleteTable, pending.Id), nil); !isFile || pending.IsRecreateRefused {
 				return nil
 			}
 			found, err := v.avoidDistinctName(t.View, t.ResolveDirectoryID(pending.DirectoryId), pending.Version.Name)

@@ -27,6 +27,8 @@ type deletedFile struct {
 	isRecreateRefused bool
 	// requestTime is when the delete became pending. Nobody could change the file's access rights since.
 	requestTime int64
+	// undoID is that of the record in deletedTable by which another process undoes a refused save, or 0.
+	undoID uint64
 }
 
 type deletedFileTable struct {
@@ -69,6 +71,12 @@ func (v *Volume) expireDelete(ctx context.Context, deleted *deletedFile) (isDone
 	table.mu.Unlock()
 	if isUntaken && deleted.isRecreateRefused {
 		v.undoRefusedSave(ctx, deleted)
+	}
+	if deleted.undoID != 0 && ctx.Err() == nil {
+		v.updateRecords(func(t *transaction) error {
+			t.PutLocal(makeLocalKey(deletedTable, deleted.undoID), nil)
+			return nil
+		})
 	}
 	v.config.Cache.Release(deleted.version.Content)
 	v.forgetRecentDelete(deleted.key, deleted.version)

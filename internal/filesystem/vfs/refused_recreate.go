@@ -16,6 +16,11 @@ type RefusedRecreateReporter interface {
 }
 
 func (h *fileHandle) ReportRefusedRecreate(ctx context.Context) error {
+	return h.runExclusive(ctx, func() error { return h.recordRefusedRecreate(ctx) })
+}
+
+// recordRefusedRecreate needs the operationLock.
+func (h *fileHandle) recordRefusedRecreate(ctx context.Context) error {
 	h.node.hasRefusedRecreate.Store(true)
 	err := h.volume.updateNode(h.node, func(t *transaction) error {
 		key := h.node.getKey(t.View)
@@ -26,6 +31,7 @@ func (h *fileHandle) ReportRefusedRecreate(ctx context.Context) error {
 				Id: version.SaveId, Kind: record.Report_KIND_POSSIBLY_INTERRUPTED_SAVE, User: h.client.User, DirectoryId: key.DirectoryID, Name: version.Name,
 				Detail: "a program deleted this file and could not create it again, because the file was still open; if it is missing, `sitefs restore` brings it back",
 			})
+			return h.node.amendPendingDelete(t, func(pending *record.Draft) { pending.IsRecreateRefused = true })
 		}
 		return err
 	})
@@ -33,6 +39,22 @@ func (h *fileHandle) ReportRefusedRecreate(ctx context.Context) error {
 		return err
 	}
 	return h.volume.sync(ctx)
+}
+
+// recordRefusedSave goes with the delete of deleted, which retains the content of that record until expireDelete.
+func (t *transaction) recordRefusedSave(deleted *deletedFile) error {
+	if !deleted.isRecreateRefused || !isRestorable(deleted.key, namespace.DataSize(deleted.version)) {
+		return nil
+	}
+	metadata, err := t.RestrictRevivedFile(deleted.key.DirectoryID, deleted.version.Metadata, deleted.requestTime)
+	if err != nil {
+		return err
+	}
+	undo := t.volume.planUndo(deleted)
+	defer t.volume.config.Cache.Release(undo.Version.Content)
+	undo.Version.Metadata, deleted.undoID = metadata, undo.Id
+	t.putRecord(makeLocalKey(deletedTable, undo.Id), undo)
+	return nil
 }
 
 // undoRefusedSave brings deleted back, unless its name is in use or its directory has been removed.

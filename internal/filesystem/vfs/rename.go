@@ -328,7 +328,10 @@ func (t *transaction) removeFile(h *fileHandle) (needsSync bool, err error) {
 		if err := t.recordRecentDelete(h.client, key, shown.Version); err != nil {
 			return false, err
 		}
-		deleted := &deletedFile{key, h.client, shown.Version, file.hasRefusedRecreate.Load(), file.deleteRequestTime.Load()}
+		deleted := &deletedFile{key: key, client: h.client, version: shown.Version, isRecreateRefused: file.hasRefusedRecreate.Load(), requestTime: file.deleteRequestTime.Load()}
+		if err := t.recordRefusedSave(deleted); err != nil {
+			return false, err
+		}
 		t.onCommit(func() { t.volume.rememberDelete(deleted) })
 	}
 	t.emitLocal(h, &h.client, Event{Kind: EventRemoved, Path: h.getPath(t.View)})

@@ -12,13 +12,13 @@ import (
 var stateFields = map[string]statefields.Fields{
 	"vfs.node": {
 		Recorded: "key name isDetached movedAside knownVersion formerPaths handles branches exclusions overwriteStart hasZeroHeader hasJournalMagic " +
-			"pendingDeleteID pendingRemovalIDs deleter hasRemoteStreamWrite",
+			"pendingDeleteID pendingRemovalIDs deleter hasRemoteStreamWrite hasRefusedRecreate",
 		Derived: "id isReopened referenceCount operationLock directoryID mu closingHandles record unconfirmed",
 		// Only a directory has these, and the handles of its streams get no record.
 		Refusing: "streamCopies streamSavers",
-		// lastVersion serves an open in progress. The others choose a spelling, make a partial read count as a load, or undo a
-		// delete that has been reported.
-		Reset: "lastVersion writerSpelling partialReaders hasRefusedRecreate deleteRequestTime",
+		// lastVersion serves an open in progress. The others choose a spelling, make a partial read count as a load, or spare
+		// a file that returns the earlier revocations of its directory.
+		Reset: "lastVersion writerSpelling partialReaders deleteRequestTime",
 	},
 	"vfs.movedAsideState": {Recorded: "client directoryID name unchanged"},
 	"vfs.overwriteStart":  {Recorded: "handle isRepeated isFlushSkipped isFlushOwed", Derived: "deleted deadline ended"},
@@ -61,9 +61,9 @@ var stateFields = map[string]statefields.Fields{
 	"vfs.unloadedBase":  {Recorded: "replacement precedesReads isLocked mayBeLoaded written unread"},
 	"vfs.replacement":   {Recorded: "client version", Derived: "directoryID kind"},
 	"vfs.session": {
-		Recorded: "state client writers times hasEmptied removedStreams isRollbackJournal isUpdateFinished evidence unfinished recoveryID",
+		Recorded: "state client writers times hasEmptied removedStreams isRollbackJournal isUpdateFinished evidence unfinished recoveryID refusalErr",
 		Derived:  "stream handleCount hasPendingLock log",
-		Refusing: "refusalErr isLogOutdated",
+		Refusing: "isLogOutdated",
 	},
 	"vfs.unfinishedSave": {Recorded: "writer base isOverwrite"},
 	"vfs.sessionEvidence": {
@@ -87,7 +87,7 @@ var stateFields = map[string]statefields.Fields{
 	"openfile.conflictCopy":    {Recorded: "state id author displacedBy isFinal"},
 	"openfile.replacedVersion": {Recorded: "version replacedBy author cause"},
 	"openfile.sequentialSave":  {Recorded: "unread merged readVector hasRead"},
-	"openfile.refusal":         {Recorded: "refusedSize flushedSize", Refusing: "missing unresized isAwaitingWrite"},
+	"openfile.refusal":         {Recorded: "refusedSize flushedSize missing unresized isAwaitingWrite"},
 	"openfile.isolatedSave":    {Recorded: "written displaced merged lastTurn hasMerged hasEmptied content size isContinued overwritten"},
 }
 

@@ -395,8 +395,10 @@ type Draft struct {
 	ReplacesFlushedData bool `protobuf:"varint,141,opt,name=replaces_flushed_data,json=replacesFlushedData,proto3" json:"replaces_flushed_data,omitempty"`
 	// In the rollback journal of an open SQLite transaction: the data IDs of the versions on which its client writes the database.
 	DatabaseDataIds []uint64 `protobuf:"fixed64,142,rep,packed,name=database_data_ids,json=databaseDataIds,proto3" json:"database_data_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a pending delete: its client has failed to create the file again, so the file must not stay deleted.
+	IsRecreateRefused bool `protobuf:"varint,150,opt,name=is_recreate_refused,json=isRecreateRefused,proto3" json:"is_recreate_refused,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Draft) Reset() {
@@ -595,6 +597,13 @@ func (x *Draft) GetDatabaseDataIds() []uint64 {
 		return x.DatabaseDataIds
 	}
 	return nil
+}
+
+func (x *Draft) GetIsRecreateRefused() bool {
+	if x != nil {
+		return x.IsRecreateRefused
+	}
+	return false
 }
 
 // HotJournal is a rollback journal that this gateway has published in the middle of its transaction.
@@ -1417,7 +1426,7 @@ const file_local_proto_rawDesc = "" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1a\n" +
 	"\bdocument\x18< \x01(\tR\bdocument\x12$\n" +
-	"\x0eearly_save_ids\x18= \x03(\x06R\fearlySaveIds\"\x90\b\n" +
+	"\x0eearly_save_ids\x18= \x03(\x06R\fearlySaveIds\"\xc1\b\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x120\n" +
@@ -1445,7 +1454,8 @@ const file_local_proto_rawDesc = "" +
 	"\rstream_writes\x18_ \x03(\v2\x1a.sitefs.record.StreamWriteR\fstreamWrites\x12-\n" +
 	"\x12earlier_series_ids\x18\x8c\x01 \x03(\x06R\x10earlierSeriesIds\x123\n" +
 	"\x15replaces_flushed_data\x18\x8d\x01 \x01(\bR\x13replacesFlushedData\x12+\n" +
-	"\x11database_data_ids\x18\x8e\x01 \x03(\x06R\x0fdatabaseDataIdsJ\x04\b\t\x10\n" +
+	"\x11database_data_ids\x18\x8e\x01 \x03(\x06R\x0fdatabaseDataIds\x12/\n" +
+	"\x13is_recreate_refused\x18\x96\x01 \x01(\bR\x11isRecreateRefusedJ\x04\b\t\x10\n" +
 	"\"Q\n" +
 	"\n" +
 	"HotJournal\x12\x17\n" +

@@ -199,3 +199,36 @@ func TestRebootedClientCannotResumeRewriteThatKillHasLost(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedCreateUndoesDeleteAcrossRestart(t *testing.T) {
+	for _, isReclaimed := range []bool{false, true} {
+		runWithRestarts(t, func(_ *testing.T, alice, bob *testClient, restart func()) {
+			options := forReading
+			if isReclaimed {
+				options = options.asDurable()
+			}
+			viewer := bob.open("plan.dwg", options)
+			alice.deleteFile("plan.dwg")
+			alice.requireOpenStatus("plan.dwg", forOverwriting, wire.StatusDeletePending)
+			if restart(); isReclaimed {
+				bob.open("plan.dwg", forReconnecting(viewer)).close()
+			}
+			waitForSynchronization()
+			alice.requireContent("plan.dwg", "v1")
+		})
+	}
+}
+
+func TestStreamFlushedAfterDeleteLeavesNoCopyAfterRestart(t *testing.T) {
+	runWithRestarts(t, func(_ *testing.T, alice, _ *testClient, restart func()) {
+		stream := alice.open("plan.dwg:notes", forEditing.asDurable())
+		alice.deleteFile("plan.dwg")
+		stream.write("note")
+		stream.flush()
+		waitForSynchronization()
+		restart()
+		alice.open("plan.dwg:notes", forReconnecting(stream)).close()
+		waitForSynchronization()
+		alice.requireListing()
+	})
+}
