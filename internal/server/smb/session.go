@@ -21,6 +21,8 @@ type session struct {
 	// address is the client's host, and deviceGUID the result of selectDeviceGUID.
 	address    string
 	deviceGUID [16]byte
+	// workstation is auth.Result.Workstation.
+	workstation string
 	// origin is the negotiation of the connection that created the session.
 	origin *negotiation
 	// signer is the first channel's, and also authenticates the binding of further channels.

@@ -185,7 +185,7 @@ func (x *exchange) createSession(setup *sessionSetup, result *auth.Result) wire.
 		return wire.StatusInsufficientResources
 	}
 	transactSize, transferSize := negotiated.getPayloadLimits()
-	created.address, created.deviceGUID = c.address, c.selectDeviceGUID(created.user)
+	created.address, created.workstation, created.deviceGUID = c.address, result.Workstation, c.selectDeviceGUID(created.user, result.Workstation)
 	created.files = c.server.files.NewSession(files.Identity{
 		Connection: created, SessionID: created.id, PreviousSessionID: wire.Uint64(body, 16), Dialect: negotiated.dialect, Memory: created.memory.Account,
 		OffersPOSIX:     negotiated.offersPOSIX,

@@ -58,6 +58,8 @@ type Result struct {
 	ExpiresAt time.Time
 	// Mechanism is "ntlm" or "kerberos".
 	Mechanism string
+	// Workstation is the computer name that an NTLM client claims, in lower case, or empty.
+	Workstation string
 }
 
 // mechanism is the acceptor of one GSS-API security context.

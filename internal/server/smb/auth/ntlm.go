@@ -75,6 +75,7 @@ type ntlmContext struct {
 type authenticateMessage struct {
 	response, encryptedKey []byte
 	user, domain           string
+	workstation            string
 	flags                  uint32
 	hasMIC                 bool
 }
@@ -150,6 +151,9 @@ func parseAuthenticate(input []byte) (message authenticateMessage, ok bool) {
 		return message, false
 	}
 	message.user, message.domain = user, domain
+	if workstation, isValid := wire.DecodeUTF16(fields[4]); isValid && len(workstation) <= maxNameSize {
+		message.workstation = strings.ToLower(workstation)
+	}
 	if len(message.response) < responsePairsOffset {
 		return message, true // Anonymous or NTLMv1.
 	}
@@ -198,7 +202,7 @@ func (c *ntlmContext) authenticate(input []byte) (*Result, error) {
 			return nil, fmt.Errorf("%w: NTLM MIC of user %q does not match", ErrLogonFailed, message.user)
 		}
 	}
-	return &Result{Token: user.token, SessionKey: c.sessionKey, Mechanism: "ntlm"}, nil
+	return &Result{Token: user.token, SessionKey: c.sessionKey, Mechanism: "ntlm", Workstation: message.workstation}, nil
 }
 
 // deriveSessionKey returns the exported session key, or nil if the response does not prove ntHash.
