@@ -9,4 +9,5 @@
 - **Closed by [one verdict](../one-verdict.md):** Such a file gets a notice, and its replaced version is in history. `stale_saves/small_document_with_lock_name_gets_no_notice.py` replaces the script that demanded a copy.
 - **Later fix:** `X.lck` is a document's name unless its directory has or had `X`. It then has load records and conflict copies. Test: `small_document_with_lock_name_gets_no_copy.py`, which failed before, and `races.txt`. The tests of the notice use `.dwl`.
 - **Cost:** A needless copy of a lock file `X.lck` that belongs to `X.dat`, if two offices write it at once.
-- **Remains:** Small documents with the names of particular applications' lock files get the notice. `restore` still omits a small `.lck` file.
+- **Remains:** Small documents with the names of particular applications' lock files get the notice.
+- **History** now applies the same rule, so `restore` and Previous Versions include such a `.lck` file. Cost: two lookups for each. Test: `restore/restore_skips_small_lck_document.py`, which fails at df049876.

@@ -141,6 +141,8 @@ type Child struct {
 	// Files are in the order of the parent Lineage.
 	Files       []File
 	Directories Lineage
+	// lacksLockedFile is set if the name has namespace.ListLockedNames, and the directory has never had any of them.
+	lacksLockedFile bool
 }
 
 // Exists reports whether the name has ever been used.
@@ -195,6 +197,15 @@ func (r *Reader) lookupChild(parents Lineage, foldedName string) (*Child, error)
 		}
 	}
 	child.Directories.sort()
+	for _, name := range namespace.ListLockedNames(foldedName) {
+		locked, err := r.lookupChild(parents, name)
+		if err != nil {
+			return nil, err
+		}
+		if child.lacksLockedFile = !locked.Exists(); locked.Exists() {
+			break
+		}
+	}
 	return child, nil
 }
 
@@ -258,6 +269,8 @@ func (r *Reader) ListChildren(parents Lineage) ([]*Child, error) {
 	sorted := slices.SortedFunc(maps.Values(children), func(a, b *Child) int { return strings.Compare(a.FoldedName, b.FoldedName) })
 	for _, child := range sorted {
 		child.Directories.sort()
+		lockedNames := namespace.ListLockedNames(child.FoldedName)
+		child.lacksLockedFile = lockedNames != nil && !slices.ContainsFunc(lockedNames, func(name string) bool { return children[name] != nil })
 	}
 	return sorted, nil
 }

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"path"
+	"strings"
 
 	"sitefs/internal/storage/record"
 )
@@ -21,4 +22,13 @@ func IsDisposable(name string, version *record.Version) bool {
 	}
 	foldedName, size := FoldName(name), DataSize(GetLastLive(version))
 	return size <= maxLockFileBytes || !IsLockFile(foldedName) || path.Ext(foldedName) == ".laccdb" && size <= maxAccessLockFileBytes
+}
+
+// ListLockedNames returns the names of the files that foldedName would lock if it has the extension .lck, which belongs to no single
+// application. Such a name is a document's unless its directory has or had one of them. It returns nil for any other name.
+func ListLockedNames(foldedName string) []string {
+	if stem, isGeneric := strings.CutSuffix(foldedName, ".lck"); isGeneric {
+		return []string{stem, strings.TrimPrefix(stem, "~")}
+	}
+	return nil
 }

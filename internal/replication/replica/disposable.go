@@ -1,22 +1,19 @@
 package replica
 
 import (
-	"strings"
-
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/record"
 )
 
-// ClassifyName is conflict.ClassifyName for version at key, except that a name with the extension .lck, which belongs to no
-// single application, is a document's unless the directory has or had the file that it would lock.
+// ClassifyName is conflict.ClassifyName for version at key, with the exception of namespace.ListLockedNames.
 func (v *View) ClassifyName(key namespace.Key, version *record.Version) conflict.NameClass {
 	class := conflict.ClassifyName(key.Name, version)
-	stem, isGeneric := strings.CutSuffix(key.Name, ".lck")
-	if !isGeneric || class != conflict.NameAuxiliary {
+	lockedNames := namespace.ListLockedNames(key.Name)
+	if lockedNames == nil || class != conflict.NameAuxiliary {
 		return class
 	}
-	for _, name := range []string{stem, strings.TrimPrefix(stem, "~")} {
+	for _, name := range lockedNames {
 		// After an error, the file gets the protection of a document.
 		if node, err := v.Lookup(namespace.Key{DirectoryID: key.DirectoryID, Name: name}); err == nil && (node.Version != nil || node.Directory != nil) {
 			return class
