@@ -134,3 +134,35 @@ func TestUnstoredHotJournalGivesWayToAnotherSitesCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestStoredHotJournalGivesWayToACommitThatLackedIt(t *testing.T) {
+	for _, test := range []struct{ sequel, tree string }{
+		{"A kill", "db=later"},
+		{transactionSteps[1] + "; A kill", "db=later, db (conflict A)=ab23456789"},
+	} {
+		t.Run(test.sequel, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, true)
+				c.runScript(transactionSteps[0] + "; B read db; B partition; " + test.sequel + "; wait 1m; C exists db-journal => true")
+				c.runScript("B write db later; B heal; wait 1m; tree => " + test.tree)
+			})
+		})
+	}
+}
+
+// With synchronous=OFF, SQLite flushes nothing, and a killed process closes its database before the journal.
+func TestUnflushedHotJournalGivesWayToAnotherSitesCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, true)
+		c.runScript(strings.TrimSuffix(transactionSteps[0], "; A flush journal") + "; B read db; A partition; A write-at db 0 ab; A close db; A close journal")
+		c.runScript("wait 1m; B write db later; A heal; tree => db=later, db (conflict A)=ab23456789")
+	})
+}
+
+func TestUnflushedHotJournalStaysWithItsDatabase(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, true)
+		c.runScript(strings.TrimSuffix(transactionSteps[0], "; A flush journal") + "; A write-at db 0 ab; A close db; A close journal")
+		c.runScript("wait 1m; sync; B read db => ab23456789; B exists db-journal => true")
+	})
+}

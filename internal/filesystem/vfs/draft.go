@@ -116,7 +116,9 @@ func (b *branch) recordDraft(c *commit, exclusions []*exclusion) error {
 			draft.DeferredDescriptor, draft.InterimDescriptor = deferred.draftDescriptor, deferred.interimDescriptor
 		}
 		if draft.IsDataModified && c.session != nil {
-			draft.DatabaseDataIds = v.listDatabaseDataIDs(file, author.client)
+			if dataIDs := v.listDatabaseDataIDs(file, author.client); len(dataIDs) > 0 {
+				draft.DatabaseDataIds = dataIDs
+			}
 		}
 		t.putRecord(makeLocalKey(flushedTable, draft.Id), draft)
 		t.holdDirectory(b, draft.DirectoryId)

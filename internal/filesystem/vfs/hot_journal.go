@@ -21,6 +21,9 @@ import (
 // hotJournalTable has the directory ID and the database's folded name as its key, and a HotJournal as its value.
 const hotJournalTable = 'J'
 
+// unknownDataID stands for the data of a database that was closed before the journal of its transaction was flushed.
+const unknownDataID = 0
+
 const hotJournalCheckDelay = 20 * time.Millisecond
 
 type hotJournalTracker struct {
@@ -107,13 +110,16 @@ func (t *transaction) trackHotJournal(key namespace.Key, draft *record.Draft, sa
 		return nil
 	}
 	database := getDatabaseKey(key)
-	if len(draft.DatabaseDataIds) == 0 { // It may continue a journal that was published while its handle stayed open.
+	if len(draft.DatabaseDataIds) == 0 || draft.DatabaseDataIds[0] == unknownDataID { // It may continue a journal that was published while its handle stayed open.
 		tracked, err := getRecord[record.HotJournal](t.View, makeHotJournalKey(database))
 		if tracked != nil && tracked.DataId == namespace.GetDataID(draft.Base) {
 			tracked.DataId = namespace.GetDataID(saved)
 			t.putHotJournal(database, tracked)
+			return nil
 		}
-		return err
+		if err != nil || len(draft.DatabaseDataIds) == 0 {
+			return err
+		}
 	}
 	state, err := getNameState(t.View, database)
 	if err != nil {
@@ -188,6 +194,7 @@ func (v *Volume) classifyHotJournal(view *replica.View, key namespace.Key) (hotJ
 	isJournalUnstored := journal.IsPending && namespace.GetDataID(journalEntry.GetVersion()) != tracked.DataId
 	isStoredEarlier := journal.Version.SaveId == tracked.DataId && databaseEntry.GetVersion().GetSaveId() == database.Version.GetSaveId() &&
 		databaseEntry.GetSequence() != 0 && databaseEntry.GetSequence() < journalEntry.GetSequence()
+	lacksJournal := journal.Version.SaveId == tracked.DataId && view.IsSavedBefore(database.Version.GetSaveId(), journalEntry.GetSequence())
 	state := hotJournalOutdated
 	switch file := v.findFile(key); {
 	case database.IsPending:
@@ -198,7 +205,7 @@ func (v *Volume) classifyHotJournal(view *replica.View, key namespace.Key) (hotJ
 		}
 	case !namespace.IsLive(database.Version), slices.Contains(tracked.DatabaseDataIds, namespace.GetDataID(database.Version)):
 		state = hotJournalValid
-	case database.Version.MovedFrom != nil, database.Version.SaveId == nameState.GetLocalSaveId(), !isFromOtherCopy && !isJournalUnstored && !isStoredEarlier:
+	case database.Version.MovedFrom != nil, database.Version.SaveId == nameState.GetLocalSaveId(), !isFromOtherCopy && !isJournalUnstored && !isStoredEarlier && !lacksJournal:
 		state = hotJournalValid
 	case file != nil && len(file.listDirtyBranches()) > 0, v.findFile(getJournalKey(key)).isOpenForWriting(), v.hasUnrecoveredDrafts.Load():
 		state = hotJournalUndecided
