@@ -13,3 +13,5 @@
   An image of a stopped gateway that then ran only in an outage equals a clean restart, and a pair is exempt: those saves are only reported, and not after a scan.
 - **Third fix:** A recognized file-level copy now counts as such a restart, also after a clean stop and in a pair. `restore/backup_of_stopped_office_loses_load_records.py` failed without it.
   The copies above now also follow a move of the state directory. Block images of a stopped gateway or a pair remain.
+- **Fourth fix:** A pair's member that starts from its own disk after a reboot with no clean stop now counts as such a restart too. Test: `TestPairMemberThatStartsFromAnImageReviewsFirstEdits`.
+  Its cost is that of [saves5-5](saves5-5.md), after a power loss of both members. An image of a stopped gateway that then ran only in an outage remains: no byte on the disk or in the bucket differs from a clean restart.

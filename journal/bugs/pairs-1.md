@@ -13,6 +13,5 @@
 - **Its cost:** The copies of the second fix now also occur while a standby is silent, but not while its machine refuses connections. A takeover writes `pair-state` once more.
 - **Fourth fix:** That guard spared a device if another device of its account had loaded the current version, although the manual does not. It now covers it. Test: `second_device_after_force_ignores_load.py`. See also [pairs4-1](pairs4-1.md).
 - **Its cost:** While a peer is silent, a change of client GUID between the load and the save of a guarded version makes a needless copy. [seeds-2](seeds-2.md) shows that no rule gets both right.
-- **Limit:** If the isolated peer served an older version than it listed, a save in place is guarded only in a successor's first 10 minutes, and then [reported](K16.md).
-  Guarding that for longer makes a copy of each unread replacement, which was the bug [pairs1-2](pairs1-1.md).
-  `split_ignores_load_of_previous_version.py` is an expected failure.
+- **Fifth fix:** The isolated peer can serve an older version than it lists, but only the one that the office had served last. The name's state now keeps that one's ID from the split on, and any other version is guarded. Test: `split_ignores_load_of_previous_version.py`, which failed before.
+- **Its cost:** While the peer is silent, an unread replacement makes a copy if the file had changed since the office last opened it. Other files are spared, as [pairs1-2](pairs1-1.md) demands.

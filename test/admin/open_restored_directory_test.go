@@ -13,11 +13,11 @@ import (
 	"sitefs/testbed/cluster"
 )
 
-// An expected failure, which a script in test/regression runs. The control case has the load records of df049876.
+// A script in test/regression runs this test. The control case has the load records of df049876.
 func TestLoadRecordOfAnOldReleaseFollowsARestoredDirectory(t *testing.T) {
 	release := map[string]string{"bug": "f44568d", "control": "df049876"}[os.Getenv("SITEFS_OPEN_BUG_CASE")]
 	if release == "" {
-		t.Skip(`expected failure: SITEFS_OPEN_BUG_CASE is empty, expected "bug" or "control"`)
+		t.Skip(`SITEFS_OPEN_BUG_CASE is empty, expected "bug" or "control"`)
 	}
 	archive, err := zip.OpenReader("testdata/" + release + ".zip")
 	require.NoError(t, err)

@@ -137,7 +137,15 @@ func (v *Volume) findRecord(view *replica.View, key namespace.Key, client Client
 	if err != nil {
 		return deviceRecord{}, err
 	}
-	return v.selectRecord(view, candidates, client, compared)
+	found, err := v.selectRecord(view, candidates, client, compared)
+	if err != nil || found.state != conflict.RecordNone {
+		return found, err
+	}
+	isLost, err := v.mayPeerServeOlderVersion(view, key, compared)
+	if isLost {
+		found = deviceRecord{state: conflict.RecordLost}
+	}
+	return found, err
 }
 
 func (v *Volume) selectRecord(view *replica.View, candidates []conflict.Candidate, client Client, compared *snapshot) (deviceRecord, error) {

@@ -150,6 +150,7 @@ func (v *Volume) advanceServed(key namespace.Key, expected *record.NameState, he
 		shown, err := t.Lookup(key)
 		if err == nil && (state.Served != nil || shown.Version.GetSaveId() == head.SaveId) {
 			state.Served = head
+			t.keepServedAtSplit(key, state)
 			t.putRecord(makeLocalKey(nameTable, key.DirectoryID, key.Name), state)
 		}
 		return err

@@ -167,6 +167,7 @@ func getNameState(view *replica.View, key namespace.Key) (*record.NameState, err
 }
 
 func (t *transaction) putNameState(key namespace.Key, state *record.NameState) {
+	t.keepServedAtSplit(key, state)
 	state.Time = t.volume.now().UnixNano()
 	t.putRecord(makeLocalKey(nameTable, key.DirectoryID, key.Name), state)
 }

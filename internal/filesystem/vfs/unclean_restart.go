@@ -14,7 +14,8 @@ import (
 
 // A disk image that is newer than the site's last status has the same bytes as the disk after a crash. Clients may have
 // loaded versions between the image and the restore, so after either, a device without a load record counts as having
-// loaded an older version of any file that has changed since. The members of a pair keep each other's records instead.
+// loaded an older version of any file that has changed since. The members of a pair keep each other's records instead,
+// unless one starts from its own disk after a reboot.
 // A file-level copy is recognized, and counts as such a restart even after a clean stop or in a pair.
 
 func makeRunKey() []byte { return makeLocalKey(runTable, 0) }
@@ -44,7 +45,8 @@ func (v *Volume) isPairMember() bool { return v.config.MayLackPeerState != nil }
 func (v *Volume) recordUncleanRestart() error {
 	tracker := v.config.Recovery.Continuity
 	isCopy := tracker != nil && tracker.HasCopyMarker()
-	if v.isPairMember() && !isCopy {
+	isPairImage := v.isPairMember() && tracker != nil && tracker.MayBeImage()
+	if v.isPairMember() && !isCopy && !isPairImage {
 		return nil
 	}
 	statuses, err := v.config.Replica.ListSites()
@@ -63,7 +65,7 @@ func (v *Volume) recordUncleanRestart() error {
 			state.FeedTime, state.FeedPosition = cmp.Or(feedTime, now), t.Position()
 		}
 		state.LastRestartTime = now
-		return state.IsRunning || isCopy
+		return state.IsRunning || isCopy || isPairImage
 	})
 }
 

@@ -181,7 +181,7 @@ func New(config Config) (*Volume, error) {
 	v.lifetime, v.stopLifetime = config.Runtime.WithCancel(context.Background())
 	v.prefetcher = prefetch.NewScheduler(v.lifetime, config.Runtime, v.background, v.fetchHead)
 	v.missPrefetcher = prefetch.NewEngine(config.Runtime, prefetchSource{v}, config.Cache, config.Cache.Statistics().MaxCacheBytes)
-	for _, step := range []func() error{v.loadAliases, v.loadKeptDirectories, v.loadLocks, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadHotJournals, v.loadOpenFiles, v.loadReviews, v.recordUncleanRestart} {
+	for _, step := range []func() error{v.loadAliases, v.loadKeptDirectories, v.loadLocks, v.finishMerges, v.buildPathTable, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadHotJournals, v.loadOpenFiles, v.loadReviews, v.recordUncleanRestart} {
 		if err := step(); err != nil {
 			v.stopLifetime()
 			return nil, fmt.Errorf("open volume: %w", err)

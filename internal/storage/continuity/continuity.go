@@ -52,9 +52,10 @@ type Config struct {
 
 // Tracker is safe for concurrent use.
 type Tracker struct {
-	config       Config
-	isContinuous bool
-	epoch        atomic.Uint64
+	config         Config
+	isContinuous   bool
+	hasPreviousRun bool
+	epoch          atomic.Uint64
 	// isRecorded says that the journal has run durably. Invariant: nothing is confirmed while it is false, because
 	// after a power loss the journal would show the predecessor's orderly stop, or an epoch that has ended.
 	isRecorded, isStopping atomic.Bool
@@ -79,7 +80,7 @@ func Open(config Config) (*Tracker, error) {
 	}
 	run := &record.Run{Id: platform.NewID(config.Runtime)}
 	run.Epoch = run.Id
-	if previous != nil {
+	if t.hasPreviousRun = previous != nil; t.hasPreviousRun {
 		evidence := t.gatherEvidence(previous)
 		if t.isContinuous = evidence.provesContinuity(); t.isContinuous {
 			run.Epoch = previous.Epoch
@@ -185,6 +186,11 @@ func (t *Tracker) recordRun() error {
 
 // IsContinuous reports whether Open had proof that no confirmed write of the previous run is lost.
 func (t *Tracker) IsContinuous() bool { return t.isContinuous }
+
+// MayBeImage reports whether the disk, for which no other machine vouches, may be an image from before the end of the previous run.
+func (t *Tracker) MayBeImage() bool {
+	return t.hasPreviousRun && !t.isContinuous && t.config.Provenance == ProvenanceOwn
+}
 
 // IsReplica reports whether the journal was received as a standby. Unconfirmed records may then lack their blob files' bytes.
 func (t *Tracker) IsReplica() bool { return t.config.Provenance == ProvenanceStandby }

@@ -103,8 +103,11 @@ type NameState struct {
 	UnopenedDataId uint64 `protobuf:"fixed64,73,opt,name=unopened_data_id,json=unopenedDataId,proto3" json:"unopened_data_id,omitempty"`
 	// The IDs, time and content of the last version from another office that a local save has replaced.
 	ReplacedRemote *Version `protobuf:"bytes,170,opt,name=replaced_remote,json=replacedRemote,proto3" json:"replaced_remote,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The data ID that served had at split_time, from which this member of a pair has served alone. It is 0 if served was absent.
+	SplitDataId   uint64 `protobuf:"fixed64,210,opt,name=split_data_id,json=splitDataId,proto3" json:"split_data_id,omitempty"`
+	SplitTime     int64  `protobuf:"varint,211,opt,name=split_time,json=splitTime,proto3" json:"split_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NameState) Reset() {
@@ -212,6 +215,20 @@ func (x *NameState) GetReplacedRemote() *Version {
 		return x.ReplacedRemote
 	}
 	return nil
+}
+
+func (x *NameState) GetSplitDataId() uint64 {
+	if x != nil {
+		return x.SplitDataId
+	}
+	return 0
+}
+
+func (x *NameState) GetSplitTime() int64 {
+	if x != nil {
+		return x.SplitTime
+	}
+	return 0
 }
 
 // BaseLoss says that this disk replaced another, whose load records it lacks.
@@ -394,6 +411,7 @@ type Draft struct {
 	// An earlier state of this draft had modified data.
 	ReplacesFlushedData bool `protobuf:"varint,141,opt,name=replaces_flushed_data,json=replacesFlushedData,proto3" json:"replaces_flushed_data,omitempty"`
 	// In the rollback journal of an open SQLite transaction: the data IDs of the versions on which its client writes the database.
+	// A single 0 means that they are unknown.
 	DatabaseDataIds []uint64 `protobuf:"fixed64,142,rep,packed,name=database_data_ids,json=databaseDataIds,proto3" json:"database_data_ids,omitempty"`
 	// In a pending delete: its client has failed to create the file again, so the file must not stay deleted.
 	IsRecreateRefused bool `protobuf:"varint,150,opt,name=is_recreate_refused,json=isRecreateRefused,proto3" json:"is_recreate_refused,omitempty"`
@@ -1404,7 +1422,7 @@ const file_local_proto_rawDesc = "" +
 	"\x0eClientIdentity\x12\x12\n" +
 	"\x04guid\x18\x01 \x01(\fR\x04guid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xe5\x03\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xaa\x04\n" +
 	"\tNameState\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\"\n" +
 	"\rlocal_save_id\x18\x02 \x01(\x06R\vlocalSaveId\x12.\n" +
@@ -1416,7 +1434,10 @@ const file_local_proto_rawDesc = "" +
 	"\x0flocal_save_time\x18\b \x01(\x03R\rlocalSaveTime\x12%\n" +
 	"\x0eunopened_count\x18H \x01(\rR\runopenedCount\x12(\n" +
 	"\x10unopened_data_id\x18I \x01(\x06R\x0eunopenedDataId\x12@\n" +
-	"\x0freplaced_remote\x18\xaa\x01 \x01(\v2\x16.sitefs.record.VersionR\x0ereplacedRemoteJ\x04\b\x03\x10\x04J\x04\b\t\x10\n" +
+	"\x0freplaced_remote\x18\xaa\x01 \x01(\v2\x16.sitefs.record.VersionR\x0ereplacedRemote\x12#\n" +
+	"\rsplit_data_id\x18\xd2\x01 \x01(\x06R\vsplitDataId\x12\x1e\n" +
+	"\n" +
+	"split_time\x18\xd3\x01 \x01(\x03R\tsplitTimeJ\x04\b\x03\x10\x04J\x04\b\t\x10\n" +
 	"\"B\n" +
 	"\bBaseLoss\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\"\n" +
