@@ -142,7 +142,9 @@ func (t *transaction) findReplaced(check *saveCheck) (*record.Version, error) {
 	// The client's own rename to a backup name was judged. Another's may hold an edit that raced the later file.
 	mayBeUnjudged := namespace.IsBackupTombstone(shown) && !v.isOwnRemoval(shown, client)
 	own, err := v.getOwnRecord(t.View, check.key, client)
-	if own.GetSaveTime() > removalTime && !mayBeUnjudged {
+	// So does one of another office, if the device's save over it was judged, and was deleted unstored.
+	hasDeletedLaterSave := isRecordOfWholeSave(own) && own.SaveTime > version.SaveTime && v.isOwnRemoval(shown, client) && !shown.IsRenamed
+	if (own.GetSaveTime() > removalTime || hasDeletedLaterSave) && !mayBeUnjudged {
 		return nil, err
 	}
 	return version, err
