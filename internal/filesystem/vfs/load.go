@@ -292,6 +292,9 @@ func (h *fileHandle) planRepeatedLoad(plan *readPlan, own *record.LoadRecord, so
 	if plan.loaded == nil {
 		plan.loaded, plan.countsLoad = proto.CloneOf(own), true
 	}
+	if isOfOnlyLoad(own) && len(own.UnloadedRanges) == 0 && h.node.hasOpenReader(own.ReaderId) { // Each close subtracts its reads.
+		plan.loaded.UnloadedRanges = encodeRecordedRanges(listPartialReads(own, source.version).listGaps(0, namespace.DataSize(source.version)))
+	}
 	plan.loaded.IsLoadedTwice, plan.loaded.ReaderId = own.ReaderId != 0, readerID
 }
 
