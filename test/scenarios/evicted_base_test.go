@@ -18,3 +18,18 @@ func TestSaveInPartsCopiesAnEvictedVersion(t *testing.T) {
 		c.runScript("B has-content a*4000+b*4000+t*4000 => true")
 	})
 }
+
+// A third save comes between the parts, so the last part diverges, and no series leads to the version that the first replaced.
+func TestLockedSaveBesideAThirdCopiesAnEvictedVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, true)
+		c.runScript("share f a*4000+b*4000+c*4000; B partition; B.colleague read f; B.colleague write f a*4000+b*4000+t*4000")
+		c.runScript("B open h f write; B store-record h; B lock h 1000000 1; B write-at h 0 e*4000; B flush h; wait 1m; B heal; sync; wait 1m")
+		g := c.gateways[1]
+		disks := g.disks.cloneAfterKill()
+		disks.cache = kv.NewMemory()
+		g.restartFrom(disks)
+		c.runScript("B reclaim => h; B.third read f; B.third write f other*12000; B write-at h 4000 b*4000+c*4000; B close h; wait 10s")
+		c.runScript("B has-content a*4000+b*4000+t*4000 => true")
+	})
+}

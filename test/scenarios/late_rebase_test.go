@@ -48,17 +48,17 @@ func TestLaterPatchesOfEvictedVersionUpdateItsCopy(t *testing.T) {
 		"increments": {20000, "a*10000+b*1200+c*8800+edit1*400+edit2*400+edit3*400"},
 		"in place":   {10000, "a*10000+edit1*400+edit2*400+edit3*400+c*8800"},
 	} {
-		for _, fault := range []string{"wait 1s", "B partition"} {
-			t.Run(name+", "+fault, func(t *testing.T) {
+		for _, faults := range [][2]string{{"wait 1s", "wait 1s"}, {"B partition", "wait 1s"}, {"B partition", "B crash"}} {
+			t.Run(fmt.Sprint(name, faults), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					c := startCluster(t, true)
 					c.runScript("A write g " + test.expected + "; share f a*10000+b*1200+c*8800; A delete g; sync; wait 1m")
 					evictCache(c.gateways[1])
-					c.runScript("sync; A read f; A write f theirs*30000; sync; B.viewer read f; " + fault)
+					c.runScript("sync; A read f; A write f theirs*30000; sync; B.viewer read f; " + faults[0])
 					for index := range 3 {
 						c.runScript(fmt.Sprintf("B open h f write; B write-at h %d edit%d*400; B close h; wait 20s", test.offset+400*index, index+1))
 					}
-					c.runScript("B heal; wait 1m; sync; A has-content " + test.expected + " => true; A has-content theirs*30000 => true; conflicts => 2")
+					c.runScript(faults[1] + "; B heal; wait 1m; sync; A has-content " + test.expected + " => true; A has-content theirs*30000 => true; conflicts => 2")
 				})
 			})
 		}

@@ -21,13 +21,19 @@ func (t *transaction) protectEvictedBase(check *saveCheck) {
 		return
 	}
 	base := namespace.CopyVersion(check.evictedBase)
-	if base.Name = check.replaced.version.Name; check.Verdict == conflict.VerdictAmbiguous {
-		t.addNotice(check.Notice, replacement{client: check.client, directoryID: check.key.DirectoryID, version: base})
-		return
+	base.Name = check.replaced.version.Name
+	if replaced := (replacement{client: check.client, directoryID: check.key.DirectoryID, version: base}); check.Verdict == conflict.VerdictAmbiguous {
+		t.addNotice(check.Notice, replaced)
+	} else {
+		t.scheduleStoredCopy(replaced)
 	}
+}
+
+// scheduleStoredCopy makes a conflict copy of the stored form of replaced, which has lost its name, in a review.
+func (t *transaction) scheduleStoredCopy(replaced replacement) {
 	t.putReview(&record.SaveReview{
-		SaveId: platform.NewID(t.volume.config.Runtime), DirectoryId: check.key.DirectoryID, Client: encodeClient(check.client), Replaced: base,
-		Saved: &record.Version{Content: check.incoming.Content, Streams: check.incoming.Streams}, AwaitsRecords: true, CopiesStoredVersion: true,
+		SaveId: platform.NewID(t.volume.config.Runtime), DirectoryId: replaced.directoryID, Client: encodeClient(replaced.client), Replaced: replaced.version,
+		Saved: &record.Version{}, AwaitsRecords: true, CopiesStoredVersion: true,
 	})
 }
 
@@ -39,8 +45,7 @@ func (v *Volume) copyStoredVersion(ctx context.Context, review *record.SaveRevie
 	}
 	replaced := cmp.Or(stored, review.Replaced)
 	return v.updateIn(review.DirectoryId, func(t *transaction) error {
-		t.PutLocal(makeReviewKey(review), nil)
-		t.onCommit(func() { v.config.Cache.Release(getRetainedContent(review)) })
+		t.removeReview(review)
 		directoryID, err := t.findLiveSuccessor(review.DirectoryId)
 		if err != nil {
 			return err

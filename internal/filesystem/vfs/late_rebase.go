@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -19,14 +20,6 @@ import (
 
 // lateRebaseFetchTimeout bounds each fetch of a source of the view.
 const lateRebaseFetchTimeout = 10 * time.Minute
-
-// lateRebase makes patch the content of kept.version, and a conflict copy of key.
-type lateRebase struct {
-	patch    patchedView
-	kept     replacement
-	key      namespace.Key
-	replaced *record.Version
-}
 
 // followsViewCopy reports whether check patches the result of the device's last patch, whose document went to a conflict copy.
 func (check *saveCheck) followsViewCopy() bool {
@@ -53,7 +46,7 @@ func (t *transaction) continueViewCopy(check *saveCheck) {
 	t.scheduleLateRebase(check, patch)
 }
 
-// scheduleLateRebase makes patch, which is the save of check, a conflict copy in the background. That supersedes the copy of the
+// scheduleLateRebase makes patch, which is the save of check, a conflict copy in a review. That supersedes the copy of the
 // device's previous patch.
 func (t *transaction) scheduleLateRebase(check *saveCheck, patch patchedView) {
 	v, version := t.volume, proto.CloneOf(check.incoming)
@@ -62,68 +55,72 @@ func (t *transaction) scheduleLateRebase(check *saveCheck, patch patchedView) {
 		version.LineId = check.found.Record.ViewCopyLineId + 1
 	}
 	check.viewCopyLineID = version.LineId
-	task := lateRebase{patch: patch, key: check.key, replaced: check.replaced.version, kept: replacement{client: check.client, version: version, kind: replacesState}}
-	t.onCommit(func() {
-		v.config.Cache.Retain(patch.saved.content)
-		v.background.Go(func() error {
-			defer v.config.Cache.Release(patch.saved.content)
-			err := v.runLateRebase(v.lifetime, task)
-			for backoff := (platform.Backoff{Minimum: time.Second, Maximum: 10 * time.Second}); err != nil && (errors.Is(err, ErrDiskFull) || !v.config.IsStoreReachable()); {
-				if err = backoff.Sleep(v.lifetime, v.config.Runtime); err != nil {
-					break
-				}
-				err = v.runLateRebase(v.lifetime, task)
-			}
-			if err != nil {
-				v.config.Logger.Warn("cannot keep the document of a stale partial write", "name", version.Name, "error", err)
-			}
-			return nil
-		})
+	loaded := patch.view.loaded
+	view := &record.LoadRecord{Content: loaded.content, StreamBytes: loaded.content.GetSize() - loaded.size, Layers: patch.view.layers}
+	t.putReview(&record.SaveReview{
+		SaveId: version.SaveId, DirectoryId: check.key.DirectoryID, Client: encodeClient(check.client), Saved: version, Replaced: check.replaced.version,
+		AwaitsRecords: true, Rebase: &record.LateRebase{View: view, WrittenRanges: encodeRanges(patch.written), Size: patch.size},
 	})
 }
 
-func (v *Volume) runLateRebase(ctx context.Context, task lateRebase) (err error) {
+// runLateRebase is reviewSave for record.SaveReview.Rebase.
+func (v *Volume) runLateRebase(ctx context.Context, review *record.SaveReview) error {
 	if !v.config.IsStoreReachable() {
 		return ErrUnavailable
 	}
+	content, err := v.sealLateRebase(ctx, review)
+	defer v.config.Cache.Release(content)
+	switch {
+	case ctx.Err() != nil || errors.Is(err, ErrDiskFull):
+		return cmp.Or(ctx.Err(), err)
+	case err != nil && !v.config.IsStoreReachable():
+		return ErrUnavailable
+	case err != nil:
+		v.config.Logger.Warn("cannot keep the document of a stale partial write", "name", review.Saved.Name, "error", err)
+	}
+	return v.updateDurably(ctx, func(t *transaction) (err error) {
+		if t.removeReview(review); content == nil {
+			return nil
+		}
+		kept := replacement{client: decodeClient(review.Client), version: proto.CloneOf(review.Saved), kind: replacesState}
+		kept.version.Content = content
+		if kept.directoryID, err = t.findLiveSuccessor(review.DirectoryId); err != nil {
+			return err
+		}
+		return t.keepUnmerged(kept)
+	})
+}
+
+// sealLateRebase returns the retained content of the copy that review asks for, or nil if none is needed.
+func (v *Volume) sealLateRebase(ctx context.Context, review *record.SaveReview) (content *record.Content, err error) {
+	var key namespace.Key
 	var own *record.LoadRecord
 	if err = v.read(func(view *replica.View) (err error) {
-		own, err = v.getOwnRecord(view, task.key, task.kept.client)
+		key = namespace.NewKey(view.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)
+		own, err = v.getOwnRecord(view, key, decodeClient(review.Client))
 		return err
-	}); err != nil || conflict.IsLaterInLine(own.GetViewCopyLineId(), task.kept.version.LineId) {
-		return err // The task of a later patch has these writes too.
+	}); err != nil || conflict.IsLaterInLine(own.GetViewCopyLineId(), review.Saved.LineId) {
+		return nil, err // The review of a later patch has these writes too.
 	}
-	patch := task.patch
+	rebase := review.Rebase
+	patch := patchedView{deviceView{getLoadedData(rebase.View), rebase.View.GetLayers()}, getData(review.Saved), decodeRanges(rebase.WrittenRanges), rebase.Size}
 	if patch.view.loaded.content = v.config.Cache.ResolveAlias(patch.view.loaded.content); len(v.config.Cache.GetHash(patch.view.loaded.content)) > 0 {
-		patch.view.loaded, _, err = v.locateOlder(ctx, task.key, patch.view.loaded, task.replaced)
+		patch.view.loaded, _, err = v.locateOlder(ctx, key, patch.view.loaded, review.Replaced)
 	}
 	patch.view.visitSources(patch.written.listGaps(0, patch.size), func(source contentPrefix, _ byteRange) {
 		if err == nil && source.isKnown() && !v.config.Cache.IsCached(source.content) {
 			err = v.fetchWithin(ctx, source.content, lateRebaseFetchTimeout)
 		}
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		content, err = v.sealPatchedView(ctx, patch)
 	}
-	content, err := v.sealPatchedView(ctx, patch)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer v.config.Cache.Release(content)
 	if v.findOrigin(ctx, &comparison{saved: contentPrefix{content, patch.size}, newer: patch.saved}) == conflict.OriginNewer {
-		return nil // The patch has covered every change, so the name has this document.
+		v.config.Cache.Release(content) // The patch has covered every change, so the name has this document.
+		return nil, nil
 	}
-	kept := task.kept
-	kept.version = proto.CloneOf(kept.version)
-	kept.version.Content = content
-	err = v.update(func(t *transaction) (err error) {
-		if kept.directoryID, err = t.findLiveSuccessor(task.key.DirectoryID); err != nil {
-			return err
-		}
-		return t.keepUnmerged(kept)
-	})
-	if err != nil {
-		return err
-	}
-	return v.sync(ctx)
+	return content, nil
 }

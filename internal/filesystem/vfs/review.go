@@ -46,7 +46,9 @@ func (v *Volume) loadReviews() error {
 // getRetainedContent returns nil for the delayed review of a first edit, which is too common to hold up a collection. What
 // that has replaced is stored, and is a handoff version, which only an administrator's release deletes so soon.
 func getRetainedContent(review *record.SaveReview) *record.Content {
-	if isDelayedFirstEdit(review) {
+	if review.Rebase != nil {
+		return review.Saved.Content
+	} else if isDelayedFirstEdit(review) {
 		return nil
 	}
 	return review.Replaced.Content
@@ -100,6 +102,11 @@ func needsDelayedReview(found deviceRecord, replaced *record.Version) bool {
 func (t *transaction) putReview(review *record.SaveReview) {
 	t.putRecord(makeReviewKey(review), review)
 	t.onCommit(func() { t.volume.queueReview(review) })
+}
+
+func (t *transaction) removeReview(review *record.SaveReview) {
+	t.PutLocal(makeReviewKey(review), nil)
+	t.onCommit(func() { t.volume.config.Cache.Release(getRetainedContent(review)) })
 }
 
 func makeSuspendedPrefix(key namespace.Key, user string) []byte {
@@ -159,6 +166,9 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 	if review.IsUnproven {
 		return v.reviewUnprovenSave(ctx, review)
 	}
+	if review.Rebase != nil {
+		return v.runLateRebase(ctx, review)
+	}
 	if review.CopiesStoredVersion {
 		return v.copyStoredVersion(ctx, review)
 	}
@@ -207,8 +217,7 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 	}
 	// No sync is needed, because a crash repeats the review.
 	return v.updateIn(review.DirectoryId, func(t *transaction) error {
-		t.PutLocal(makeReviewKey(review), nil)
-		t.onCommit(func() { v.config.Cache.Release(getRetainedContent(review)) })
+		t.removeReview(review)
 		if decision.Verdict != conflict.VerdictDiverged && !review.IsDelayed && review.AwaitsRecords && needsDelayedReview(found, review.Replaced) {
 			delayed := proto.CloneOf(review)
 			delayed.IsDelayed, delayed.WasCurrent = true, review.WasCurrent && decision.Verdict == conflict.VerdictCurrent

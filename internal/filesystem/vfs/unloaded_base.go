@@ -216,7 +216,11 @@ func (c *commit) copyExcusedBase() error {
 		} else if retained != nil {
 			return t.keepUnmerged(replacement{client: s.client, directoryID: directoryID, version: retained})
 		}
-		t.addNotice(conflict.NoticeVersion, replacement{client: s.client, directoryID: directoryID, version: base})
+		if replaced := (replacement{client: s.client, directoryID: directoryID, version: base}); s.stream.name != "" {
+			t.addNotice(conflict.NoticeVersion, replaced)
+		} else {
+			t.scheduleStoredCopy(replaced)
+		}
 		return nil
 	})
 }

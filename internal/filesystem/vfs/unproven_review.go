@@ -31,8 +31,7 @@ func (v *Volume) reviewUnprovenSave(ctx context.Context, review *record.SaveRevi
 		return err
 	}
 	return v.updateIn(review.DirectoryId, func(t *transaction) error {
-		t.PutLocal(makeReviewKey(review), nil)
-		t.onCommit(func() { v.config.Cache.Release(getRetainedContent(review)) })
+		t.removeReview(review)
 		replaced := replacement{client: decodeClient(review.Client), directoryID: review.DirectoryId, version: review.Replaced}
 		return t.applyDecision(conflict.Decision{IsUnproven: !origin.HoldsChanges()}, replaced)
 	})

@@ -896,7 +896,9 @@ type SaveReview struct {
 	// The save needs the report of an unproven save, unless it holds the changes of replaced since record.predecessor.
 	IsUnproven bool `protobuf:"varint,171,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
 	// The save has left most of replaced unwritten. The review covers the later saves of the file too.
-	IsPartial     bool `protobuf:"varint,210,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	IsPartial bool `protobuf:"varint,210,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// Set if the save is a stale patch, whose device's document needs a conflict copy. saved then has all fields of that copy.
+	Rebase        *LateRebase `protobuf:"bytes,211,opt,name=rebase,proto3" json:"rebase,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,6 +1059,76 @@ func (x *SaveReview) GetIsPartial() bool {
 	return false
 }
 
+func (x *SaveReview) GetRebase() *LateRebase {
+	if x != nil {
+		return x.Rebase
+	}
+	return nil
+}
+
+// LateRebase describes a document that consists of a device's view of a file, and of some ranges of a save.
+type LateRebase struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only content, stream_bytes and layers.
+	View *LoadRecord `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
+	// Start and end offsets.
+	WrittenRanges []int64 `protobuf:"varint,2,rep,packed,name=written_ranges,json=writtenRanges,proto3" json:"written_ranges,omitempty"`
+	Size          int64   `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateRebase) Reset() {
+	*x = LateRebase{}
+	mi := &file_local_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateRebase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateRebase) ProtoMessage() {}
+
+func (x *LateRebase) ProtoReflect() protoreflect.Message {
+	mi := &file_local_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateRebase.ProtoReflect.Descriptor instead.
+func (*LateRebase) Descriptor() ([]byte, []int) {
+	return file_local_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LateRebase) GetView() *LoadRecord {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
+func (x *LateRebase) GetWrittenRanges() []int64 {
+	if x != nil {
+		return x.WrittenRanges
+	}
+	return nil
+}
+
+func (x *LateRebase) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // DirectoryAlias keeps the old name of a remotely renamed directory usable.
 type DirectoryAlias struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1076,7 +1148,7 @@ type DirectoryAlias struct {
 
 func (x *DirectoryAlias) Reset() {
 	*x = DirectoryAlias{}
-	mi := &file_local_proto_msgTypes[9]
+	mi := &file_local_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1160,7 @@ func (x *DirectoryAlias) String() string {
 func (*DirectoryAlias) ProtoMessage() {}
 
 func (x *DirectoryAlias) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[9]
+	mi := &file_local_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1173,7 @@ func (x *DirectoryAlias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryAlias.ProtoReflect.Descriptor instead.
 func (*DirectoryAlias) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{9}
+	return file_local_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DirectoryAlias) GetTime() int64 {
@@ -1166,7 +1238,7 @@ type AliasOpenFile struct {
 
 func (x *AliasOpenFile) Reset() {
 	*x = AliasOpenFile{}
-	mi := &file_local_proto_msgTypes[10]
+	mi := &file_local_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1250,7 @@ func (x *AliasOpenFile) String() string {
 func (*AliasOpenFile) ProtoMessage() {}
 
 func (x *AliasOpenFile) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[10]
+	mi := &file_local_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1263,7 @@ func (x *AliasOpenFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AliasOpenFile.ProtoReflect.Descriptor instead.
 func (*AliasOpenFile) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{10}
+	return file_local_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AliasOpenFile) GetClient() *ClientIdentity {
@@ -1235,7 +1307,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_local_proto_msgTypes[11]
+	mi := &file_local_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1319,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[11]
+	mi := &file_local_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1332,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{11}
+	return file_local_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pin) GetDirectoryId() uint64 {
@@ -1319,7 +1391,7 @@ type PinReservation struct {
 
 func (x *PinReservation) Reset() {
 	*x = PinReservation{}
-	mi := &file_local_proto_msgTypes[12]
+	mi := &file_local_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1403,7 @@ func (x *PinReservation) String() string {
 func (*PinReservation) ProtoMessage() {}
 
 func (x *PinReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[12]
+	mi := &file_local_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1416,7 @@ func (x *PinReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinReservation.ProtoReflect.Descriptor instead.
 func (*PinReservation) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{12}
+	return file_local_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PinReservation) GetUser() string {
@@ -1378,7 +1450,7 @@ type PinList struct {
 
 func (x *PinList) Reset() {
 	*x = PinList{}
-	mi := &file_local_proto_msgTypes[13]
+	mi := &file_local_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1462,7 @@ func (x *PinList) String() string {
 func (*PinList) ProtoMessage() {}
 
 func (x *PinList) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[13]
+	mi := &file_local_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1475,7 @@ func (x *PinList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinList.ProtoReflect.Descriptor instead.
 func (*PinList) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{13}
+	return file_local_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PinList) GetPins() []*Pin {
@@ -1500,7 +1572,7 @@ const file_local_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vclient_guid\x18\x04 \x01(\fR\n" +
 	"clientGuid\x12$\n" +
-	"\x0eearly_save_ids\x18\x05 \x03(\x06R\fearlySaveIds\"\xbe\x05\n" +
+	"\x0eearly_save_ids\x18\x05 \x03(\x06R\fearlySaveIds\"\xf2\x05\n" +
 	"\n" +
 	"SaveReview\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12!\n" +
@@ -1527,7 +1599,13 @@ const file_local_proto_rawDesc = "" +
 	"\vis_unproven\x18\xab\x01 \x01(\bR\n" +
 	"isUnproven\x12\x1e\n" +
 	"\n" +
-	"is_partial\x18\xd2\x01 \x01(\bR\tisPartial\"\x8f\x02\n" +
+	"is_partial\x18\xd2\x01 \x01(\bR\tisPartial\x122\n" +
+	"\x06rebase\x18\xd3\x01 \x01(\v2\x19.sitefs.record.LateRebaseR\x06rebase\"v\n" +
+	"\n" +
+	"LateRebase\x12-\n" +
+	"\x04view\x18\x01 \x01(\v2\x19.sitefs.record.LoadRecordR\x04view\x12%\n" +
+	"\x0ewritten_ranges\x18\x02 \x03(\x03R\rwrittenRanges\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\x8f\x02\n" +
 	"\x0eDirectoryAlias\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
@@ -1571,7 +1649,7 @@ func file_local_proto_rawDescGZIP() []byte {
 	return file_local_proto_rawDescData
 }
 
-var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_local_proto_goTypes = []any{
 	(*ClientIdentity)(nil), // 0: sitefs.record.ClientIdentity
 	(*NameState)(nil),      // 1: sitefs.record.NameState
@@ -1582,41 +1660,44 @@ var file_local_proto_goTypes = []any{
 	(*StreamWrite)(nil),    // 6: sitefs.record.StreamWrite
 	(*VacatedName)(nil),    // 7: sitefs.record.VacatedName
 	(*SaveReview)(nil),     // 8: sitefs.record.SaveReview
-	(*DirectoryAlias)(nil), // 9: sitefs.record.DirectoryAlias
-	(*AliasOpenFile)(nil),  // 10: sitefs.record.AliasOpenFile
-	(*Pin)(nil),            // 11: sitefs.record.Pin
-	(*PinReservation)(nil), // 12: sitefs.record.PinReservation
-	(*PinList)(nil),        // 13: sitefs.record.PinList
-	(*Version)(nil),        // 14: sitefs.record.Version
-	(*LoadRecord)(nil),     // 15: sitefs.record.LoadRecord
-	(*FileName)(nil),       // 16: sitefs.record.FileName
+	(*LateRebase)(nil),     // 9: sitefs.record.LateRebase
+	(*DirectoryAlias)(nil), // 10: sitefs.record.DirectoryAlias
+	(*AliasOpenFile)(nil),  // 11: sitefs.record.AliasOpenFile
+	(*Pin)(nil),            // 12: sitefs.record.Pin
+	(*PinReservation)(nil), // 13: sitefs.record.PinReservation
+	(*PinList)(nil),        // 14: sitefs.record.PinList
+	(*Version)(nil),        // 15: sitefs.record.Version
+	(*LoadRecord)(nil),     // 16: sitefs.record.LoadRecord
+	(*FileName)(nil),       // 17: sitefs.record.FileName
 }
 var file_local_proto_depIdxs = []int32{
-	14, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
-	14, // 1: sitefs.record.NameState.replaced_remote:type_name -> sitefs.record.Version
+	15, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
+	15, // 1: sitefs.record.NameState.replaced_remote:type_name -> sitefs.record.Version
 	0,  // 2: sitefs.record.HeldLock.client:type_name -> sitefs.record.ClientIdentity
-	14, // 3: sitefs.record.Draft.version:type_name -> sitefs.record.Version
+	15, // 3: sitefs.record.Draft.version:type_name -> sitefs.record.Version
 	0,  // 4: sitefs.record.Draft.client:type_name -> sitefs.record.ClientIdentity
-	14, // 5: sitefs.record.Draft.base:type_name -> sitefs.record.Version
-	14, // 6: sitefs.record.Draft.first_base:type_name -> sitefs.record.Version
-	14, // 7: sitefs.record.Draft.rewritten_base:type_name -> sitefs.record.Version
+	15, // 5: sitefs.record.Draft.base:type_name -> sitefs.record.Version
+	15, // 6: sitefs.record.Draft.first_base:type_name -> sitefs.record.Version
+	15, // 7: sitefs.record.Draft.rewritten_base:type_name -> sitefs.record.Version
 	6,  // 8: sitefs.record.Draft.stream_writes:type_name -> sitefs.record.StreamWrite
 	0,  // 9: sitefs.record.StreamWrite.client:type_name -> sitefs.record.ClientIdentity
 	0,  // 10: sitefs.record.SaveReview.client:type_name -> sitefs.record.ClientIdentity
-	14, // 11: sitefs.record.SaveReview.saved:type_name -> sitefs.record.Version
-	14, // 12: sitefs.record.SaveReview.replaced:type_name -> sitefs.record.Version
-	15, // 13: sitefs.record.SaveReview.record:type_name -> sitefs.record.LoadRecord
-	0,  // 14: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
-	10, // 15: sitefs.record.DirectoryAlias.open_files:type_name -> sitefs.record.AliasOpenFile
-	0,  // 16: sitefs.record.AliasOpenFile.client:type_name -> sitefs.record.ClientIdentity
-	16, // 17: sitefs.record.Pin.former_name:type_name -> sitefs.record.FileName
-	12, // 18: sitefs.record.Pin.reservations:type_name -> sitefs.record.PinReservation
-	11, // 19: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 11: sitefs.record.SaveReview.saved:type_name -> sitefs.record.Version
+	15, // 12: sitefs.record.SaveReview.replaced:type_name -> sitefs.record.Version
+	16, // 13: sitefs.record.SaveReview.record:type_name -> sitefs.record.LoadRecord
+	9,  // 14: sitefs.record.SaveReview.rebase:type_name -> sitefs.record.LateRebase
+	16, // 15: sitefs.record.LateRebase.view:type_name -> sitefs.record.LoadRecord
+	0,  // 16: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
+	11, // 17: sitefs.record.DirectoryAlias.open_files:type_name -> sitefs.record.AliasOpenFile
+	0,  // 18: sitefs.record.AliasOpenFile.client:type_name -> sitefs.record.ClientIdentity
+	17, // 19: sitefs.record.Pin.former_name:type_name -> sitefs.record.FileName
+	13, // 20: sitefs.record.Pin.reservations:type_name -> sitefs.record.PinReservation
+	12, // 21: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_local_proto_init() }
@@ -1632,7 +1713,7 @@ func file_local_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_local_proto_rawDesc), len(file_local_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
