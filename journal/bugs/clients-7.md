@@ -10,3 +10,4 @@
 - **Third fix:** The first read at offset 0 fails too, once for each record and without consuming it. Test: `linux_client/linux_reopen_at_offset_zero_mixes_versions.py`. The mix remains if a new open takes that error first.
 - **Fourth fix:** The simulation found a save between a failed reconnect and the open by name, which then read the new version. That open now repeats the check: `TestReopenFailsAfterSaveThatFollowsFailedReconnect`. Of two simultaneous reopens of one file, only one is checked.
 - **Expected failure:** `linux_client/nolease_reopen_after_new_open_mixes_versions.py` shows what remains.
+- **Failed attempt:** Every read at offset 0 failed until the lost handle's record was consumed. That script passed, but no program could then open the file while the lost descriptor stayed idle, which `TestReopenByNameFailsAfterAnotherClientsSave` refuted. It was undone.

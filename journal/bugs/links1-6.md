@@ -10,3 +10,4 @@
 - **Why the read does not fail instead:** A save by delete and rename whose temporary file was scanned sends the same requests. There the replaced file is the document's previous version, which must stay readable:
   core4-2's script and three scenarios in `fallback.txt` demand it. This rests on reading them; no build with the failing read was run.
 - **Narrowed:** The cached version follows the rename if another device wrote the next one, or a save by temporary file replaced it. With one author who saves in place it [stays open](../outage-reads.md#renamed-files).
+- **Failed attempt:** The read failed if the source had a cached version and no temporary name. The script passed. That of core4-2 and the scenarios "a name that may be a temporary file's" failed, as predicted. It was undone.

@@ -10,3 +10,5 @@
 - **Tests:** `TestListingBeforeOutageDetectionKeepsFallback`, and in `outages/`: `listing_in_outage_makes_cached_file_unreadable.py`, `polled_listing_makes_file_unreadable_in_outage.py` and `rename_in_outage_makes_listed_file_unreadable.py`.
 - **Remains:** If the store answers but the fetch cannot finish in that time, the listing describes the new version, and an outage before the end of the fetch makes the file unreadable.
   The new version must appear within 30 s, and the old one must not follow it. `outages/listing_of_slow_fetch_makes_file_unreadable.py` is the expected failure.
+- **Failed attempt (edits1-9):** A listing of an unfetched version left the cached one as the fallback, as at df049876. That script passed, and 3 of the 16 seeds of `TestListedVersionsNeverGoBackwards` read an older version than they had listed.
+  It was undone, since the error is the lesser harm. Small files now overtake other downloads ([history8-4](history8-4.md)); the effect on listings was not measured.

@@ -24,6 +24,9 @@ const (
 	// on a fetch that the store is throttling, which continues without it.
 	stallTimeout = 4 * time.Second
 	stallSilence = time.Second
+	// A response to another request ends a silence, and only a new request starts one. So a read that has seen flappingSilence
+	// gives up after flappingTimeout if no content has arrived for stallSilence.
+	flappingSilence, flappingTimeout = 2 * time.Second, 4500 * time.Millisecond
 	// A foreground reader gives up after idleTimeout in which its fetch has received nothing and no other has ended,
 	// even if the store answers other requests. The wait of its open counts, but it waits for stallTimeout itself.
 	idleTimeout = 20 * time.Second
@@ -63,12 +66,15 @@ type flight struct {
 
 type readWaitKey struct{}
 
+// readWait has for how long a read has waited, and the longest silence of the store in that time.
+type readWait struct{ totalTime, maxSilence time.Duration }
+
 // withReadWait makes the successive fetches of one read share its stallTimeout.
 func withReadWait(ctx context.Context) context.Context {
 	if ctx.Value(readWaitKey{}) != nil {
 		return ctx
 	}
-	return context.WithValue(ctx, readWaitKey{}, new(time.Duration))
+	return context.WithValue(ctx, readWaitKey{}, &readWait{})
 }
 
 func (f *flight) getChunk(key slab.Key) []byte {
@@ -102,9 +108,9 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 		f.download.Promote()
 		setMissFlag(ctx)
 	}
-	readWait, isRead := ctx.Value(readWaitKey{}).(*time.Duration)
+	wait, isRead := ctx.Value(readWaitKey{}).(*readWait)
 	if !isRead {
-		readWait = new(time.Duration)
+		wait = &readWait{}
 	}
 	c.mu.Lock()
 	idleTime, lastProgress := f.idleTime, f.idleProgress // The read continues the wait of its open.
@@ -113,8 +119,9 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		waited, *readWait = waited+reachabilityInterval, *readWait+reachabilityInterval
-		if !c.config.IsStoreReachable() || *readWait >= stallTimeout && c.config.GetStoreSilence() >= stallSilence {
+		silence := c.config.GetStoreSilence()
+		waited, wait.totalTime, wait.maxSilence = waited+reachabilityInterval, wait.totalTime+reachabilityInterval, max(wait.maxSilence, silence)
+		if !c.config.IsStoreReachable() || wait.totalTime >= stallTimeout && silence >= stallSilence {
 			return fmt.Errorf("store is unreachable: %w", ErrUnavailable)
 		}
 		if !isForeground {
@@ -130,7 +137,8 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 		c.mu.Lock()
 		f.idleTime, f.idleProgress = idleTime, lastProgress
 		c.mu.Unlock()
-		if idleTime >= idleTimeout && waited >= stallTimeout {
+		isFlapping := isRead && wait.maxSilence >= flappingSilence && wait.totalTime >= flappingTimeout && idleTime >= stallSilence
+		if isFlapping || idleTime >= idleTimeout && waited >= stallTimeout {
 			return fmt.Errorf("%w: no content received for %s", ErrUnavailable, idleTime)
 		}
 	}
