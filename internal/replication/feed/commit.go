@@ -278,6 +278,9 @@ func (c *Client) commitDirectly(ctx context.Context, pending *chain, prefersSequ
 		intents = append(intents, newIntentRecord(put.Intent))
 		Trace(c.logger, StageSent, pending.headers[first+index].Head.SaveId)
 	}
+	if c.areIntentsOpen(puts, pending.headers[first:]) {
+		intents = nil
+	}
 	if err := c.Publish(ctx, intents...); err != nil || pending.isDone() || pending.decidedCount != first {
 		return err
 	}
@@ -314,6 +317,16 @@ func (c *Client) commitDirectly(ctx context.Context, pending *chain, prefersSequ
 		return fmt.Errorf("the outcome for %q in directory %x was sequenced but did not apply", puts[0].Intent.Name, puts[0].Intent.DirectoryId)
 	}
 	return nil
+}
+
+// areIntentsOpen reports whether a current index has the intents of all puts, so that repeating them would only cost a pass through
+// the inbox. An intent closes only with a later generation, which makes its put fail. A put that names packs needs that pass for checkPacks.
+func (c *Client) areIntentsOpen(puts []EntryPut, headers []*record.EntryHeader) bool {
+	isUnopened := func(put EntryPut) bool {
+		open := c.config.Index.GetOpenIntent(getIntentKey(put.Intent))
+		return open == nil || open.BaseGeneration != put.Intent.BaseGeneration || open.ExpectedEtag != put.Intent.ExpectedEtag
+	}
+	return c.IsCurrent() && !slices.ContainsFunc(puts, isUnopened) && !slices.ContainsFunc(headers, namesPacks)
 }
 
 // cancelOnceDecided returns a context that ends once the index is past the base of a large put, which a resolver

@@ -42,7 +42,11 @@ func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change,
 	if spansTooManyNames(r, queue[inOrderCount-1], queue[inOrderCount]) {
 		return nil, false, nil
 	}
-	for _, count := range listPrefixLengths(inOrderCount, len(u.selectPrefix(r.View, queue, len(queue), false, entry))) {
+	maxCount := len(u.selectPrefix(r.View, queue, len(queue), false, entry))
+	if isHeld, err := u.holdForLateGroup(r, queue[:maxCount], inOrderCount); isHeld || err != nil {
+		return nil, true, err
+	}
+	for _, count := range listPrefixLengths(inOrderCount, maxCount) {
 		members, err := u.collectGroup(r, nil, queue[count-1])
 		if err != nil {
 			return nil, false, err

@@ -2,6 +2,7 @@ package uploader
 
 import (
 	"slices"
+	"time"
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
@@ -11,6 +12,44 @@ import (
 // A name has one put at a time, so a change that a group leaves out waits for that whole group, and then for its own.
 // A group therefore takes all that its names can store, and the number of commits does not grow with the backlog.
 // See journal/backlog-groups.md.
+
+const (
+	// lateChangeAge is the age from which a change has no time left for several serial commits.
+	lateChangeAge = 10 * time.Second
+	// lateGroupTimeout covers the commits in flight without a sequencer.
+	lateGroupTimeout = 6 * time.Second
+)
+
+// holdForLateGroup reports whether the first inOrderCount of changes have to wait until a group can take the late ones behind
+// them too, and then makes the task run again. Names that each start a short put while another's is in flight never form that group.
+func (u *upload) holdForLateGroup(r *replica.Reconciliation, changes []*record.Change, inOrderCount int) (isHeld bool, err error) {
+	now := u.config.Runtime.Now()
+	lateCount := len(changes)
+	for lateCount > inOrderCount && now.Sub(time.Unix(0, changes[lateCount-1].AcceptTime)) < lateChangeAge {
+		lateCount--
+	}
+	if lateCount <= inOrderCount {
+		return false, nil
+	}
+	members, err := u.collectGroup(r, nil, changes[lateCount-1])
+	if members == nil || exceedsEmbeddedBytes(members) {
+		return false, err
+	}
+	blocked := u.findBlockedMember(r, members, false)
+	if blocked == nil || listAttempted(r.GetQueue(blocked.key)) == nil && len(listPendingPrerequisites(r, blocked.changes)) == 0 {
+		return false, nil
+	}
+	if blocked.key != u.task.key && hasConflict(r, blocked.key) && !blocked.changes[len(blocked.changes)-1].GetFile().IsContested { // It is overtaken instead.
+		return false, nil
+	}
+	remaining := lateGroupTimeout - now.Sub(u.scheduler.recordBlocked(changes[0], now, !u.config.Feed.IsCurrent())).Abs()
+	if remaining <= 0 {
+		return false, nil
+	}
+	u.awaitMember(r, blocked)
+	u.scheduler.wakeAfter(u.task.job, min(remaining, temporaryPollInterval))
+	return true, nil
+}
 
 // listPrefixLengths returns the lengths to try, from maxLength down to baseLength+1. They are dense at both ends, since
 // most often only the latest changes of a queue are blocked.
