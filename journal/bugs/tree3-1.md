@@ -9,5 +9,6 @@
 - **Third fix:** Files still came back if the moving site's removal was stored late, or a restart had forgotten it. A move now says that its gateway has already accepted the removal, and from format version 5 the directory's row records that or the removal itself.
   Nothing is then restored or reported. In an outage a move is published only once the feed is current, so that it has the flag.
 - **Cost:** After an outage, a move waits until its site has caught up, and for up to 1 s more.
-- **Remains:** If the move is published before the delete is accepted, as in the first 10 s of an outage, and the removal is then stored after the restore, the files come back with a report.
+- **Remains:** If the move is published before the delete is accepted, as in the first 10 s of an outage, empty directories can come back, with a report. Files do not ([clients10-6](clients10-6.md)).
 - **Tests:** `directories/late_removal_of_swapped_directory_restores_files.py` failed without the fix. `TestMoveAndDeleteOfATreeEndWithWhatTheMoverHad` has the case too.
+- **A rare test failure:** The first fix waited without end for a removal behind a large upload, so `TestRemovalBehindALongUploadDelaysNoSave` saw the sites idle just before the restore, in 1 of 100 runs. That wait now ends after 4 s, and 300 runs passed.

@@ -3,8 +3,14 @@ package scenarios
 import (
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/filesystem/vfs"
 )
 
 // Scripts in test/regression also run the tests in this file, with their control cases.
@@ -56,4 +62,41 @@ func TestRenameOfAMergedDirectoryTakesNoOtherFile(t *testing.T) {
 	runRegressionScript(t, nil, `repeat 1 B partition; A mkdir staging; B mkdir staging; A write staging/plan own; wait 1s; B write staging/plan other; B heal; sync
 		A mkdir tower
 		A rename staging $trigger => error: not found`, "first", "tower/first")
+}
+
+// refusePackPuts keeps the large files of site B from being stored, until the result is called.
+func refusePackPuts(c *cluster) (allow func()) {
+	var isAllowed atomic.Bool
+	c.gateways[1].restartWithRefusals(func(key string, isPut bool) error {
+		if isPut && !isAllowed.Load() && strings.Contains(key, "packs/") {
+			return errLinkDown
+		}
+		return nil
+	})
+	return func() { isAllowed.Store(true) }
+}
+
+func TestRaceOfADirectoryThatIsMadeAheadOfItsRemovalIsReported(t *testing.T) {
+	for _, race := range []string{"move", "grant"} {
+		t.Run(race, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, false)
+				allowPacks := refusePackPuts(c)
+				racer, maker := c.gateways[0].getClient("user"), c.gateways[1].getClient("user")
+				require.NoError(t, maker.makeDirectory("p", encodeOwnedDescriptor(1)))
+				c.runScript("B write p/scan v1; sync; wait 1m; A partition")
+				if race == "move" {
+					c.runScript("A rename p issued")
+				} else { // The make is planned before B notices its outage.
+					require.NoError(t, racer.setMetadata("p", vfs.MetadataChange{SecurityDescriptor: security.NewDefaultDescriptor(true).Encode()}))
+					c.runScript("B partition; A heal")
+				}
+				c.runScript("B write p/scan scan*3000000; B delete-tree p")
+				require.NoError(t, maker.makeDirectory("p", encodeOwnedDescriptor(1)))
+				c.runScript("B write p/f draft; wait 20s; B heal; wait 20s; A heal; wait 30s")
+				allowPacks()
+				c.runScript("sync; wait 10s; reports => VOID_MOVE")
+			})
+		})
+	}
 }

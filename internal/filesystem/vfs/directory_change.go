@@ -24,6 +24,9 @@ import (
 // directoryCheckDelay is the time before each attempt at a repair.
 const directoryCheckDelay = 200 * time.Millisecond
 
+// pendingRemovalTimeout bounds the wait of errRemovalPending. A removal can wait for the upload of a large file.
+const pendingRemovalTimeout = 4 * time.Second
+
 // errRemovalPending delays the repair of a removal that the feed lacks so far.
 var errRemovalPending = errors.New("the removal of the directory is not stored yet")
 
@@ -194,7 +197,7 @@ func (v *Volume) scheduleDirectoryChecks(events []replica.Event) {
 				v.reportInterruptedTreeDelete(event)
 			}
 		case replica.EventMerge: // A new directory has taken the place of a removed one.
-			v.forgetDirectoryChange(event.Directory.Id)
+			v.recordDirectoryMerge(event.Directory.Id)
 		case replica.EventRescan:
 			v.background.Go(func() error { return v.scheduleAllDirectoryChecks(v.lifetime) })
 		}
@@ -239,7 +242,7 @@ func (v *Volume) scheduleAllDirectoryChecks(ctx context.Context) error {
 				directory, _ := view.GetRemovedDirectory(binary.BigEndian.Uint64(key[1:]))
 				if change.GetIsRemoved() && (!directory.IsRemoved || directory.LastMoveId != change.LastMoveId) {
 					v.directoryChecks.add(binary.BigEndian.Uint64(key[1:]))
-				} else if !change.GetIsRemoved() && mayNeedMoveCheck(view, directory.GetId()) {
+				} else if mayNeedMoveCheck(view, directory.GetId(), change) {
 					v.moveChecks.add(directory.GetId())
 				}
 				return true
@@ -633,7 +636,12 @@ func (t *transaction) restoreReplaced(key namespace.Key, tombstone *record.Versi
 func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime int64, moverPosition uint64) error {
 	isReported := false
 	report := func(t *transaction) error { return t.reportRestoredTree(client.User, directoryID, &isReported) }
-	_, areFilesRestored := v.restoredTreeIDs.LoadAndDelete(directoryID)
+	restoreTime := v.now()
+	earlierTime, areFilesRestored := v.restoredTreeIDs.LoadAndDelete(directoryID)
+	if areFilesRestored {
+		restoreTime = earlierTime.(time.Time)
+	}
+	mayWait := v.now().Sub(restoreTime).Abs() < pendingRemovalTimeout
 	restoreFile := func(key namespace.Key, tombstone replica.Node) error {
 		return v.update(func(t *transaction) error {
 			shown, err := t.Lookup(key)
@@ -662,7 +670,7 @@ func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime
 			if err = errors.Join(err, lookupErr); err != nil || live != nil || !isOwnRemoval || t.WasRemovedAt(id, moverPosition) || t.IsRemovedByMover(id, directoryID, moverPosition) {
 				return err
 			}
-			if moverPosition != 0 && t.HasPendingRemoval(id) { // The feed before it may have the other site's removal too.
+			if moverPosition != 0 && mayWait && t.HasPendingRemoval(id) { // The feed before it may have the other site's removal too.
 				return errRemovalPending
 			}
 			t.ReviveDirectory(id, client.User)
@@ -676,7 +684,7 @@ func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime
 	}
 	err := restoreDirectory(directoryID)
 	if errors.Is(err, errRemovalPending) {
-		v.restoredTreeIDs.Store(directoryID, true)
+		v.restoredTreeIDs.Store(directoryID, restoreTime)
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -131,6 +132,29 @@ func listAliasOpenFiles(alias *record.DirectoryAlias, client Client) (keys []nam
 	return keys
 }
 
+// listAliasDocuments returns listAliasOpenFiles, and the documents that the editor's files among those stand for.
+func listAliasDocuments(alias *record.DirectoryAlias, client Client) []namespace.Key {
+	keys := listAliasOpenFiles(alias, client)
+	for _, key := range slices.Clip(keys) {
+		if name := getEditedName(key.Name); name != "" {
+			keys = append(keys, namespace.Key{DirectoryID: key.DirectoryID, Name: name})
+		}
+	}
+	return keys
+}
+
+// getEditedName returns the document of a swap or lock file that an editor keeps open in its place, or "".
+func getEditedName(foldedName string) string {
+	if name, isLock := strings.CutPrefix(foldedName, ".~lock."); isLock {
+		return strings.TrimSuffix(name, "#")
+	}
+	extension := path.Ext(foldedName)
+	if isSwap := len(extension) == 4 && strings.HasPrefix(extension, ".sw") || extension == ".kate-swp"; isSwap && foldedName[0] == '.' {
+		return strings.TrimPrefix(strings.TrimSuffix(foldedName, extension), ".")
+	}
+	return ""
+}
+
 // hasHandle reports whether client has the file at key open.
 func (v *Volume) hasHandle(client Client, key namespace.Key) bool {
 	return slices.ContainsFunc(v.listFiles(key), func(file *node) bool {
@@ -156,7 +180,7 @@ func (v *Volume) mayReplaceAfterLookup(client Client, target *location) bool {
 	isDocumentOrBackup := func(document namespace.Key) bool {
 		return document == target.key || savestep.IsBackupRename(document, target.key)
 	}
-	return v.isChangedSinceRename(client, target) || namespace.IsDisposable(target.key.Name, version) || slices.ContainsFunc(listAliasOpenFiles(target.alias, client), isDocumentOrBackup)
+	return v.isChangedSinceRename(client, target) || namespace.IsDisposable(target.key.Name, version) || slices.ContainsFunc(listAliasDocuments(target.alias, client), isDocumentOrBackup)
 }
 
 // reportMistakenCreate reports the renamed directory if the name at target, which client is creating after a lookup, outlasts a
@@ -166,7 +190,7 @@ func (v *Volume) reportMistakenCreate(client Client, target *location) {
 		return document.DirectoryID == target.key.DirectoryID && strings.Contains(target.key.Name, document.Name) || savestep.IsBackupRename(document, target.key)
 	}
 	isAuxiliary := namespace.IsEphemeral(target.key.Name) || namespace.IsTemporary(target.key.Name)
-	if isAuxiliary || v.isChangedSinceRename(client, target) || slices.ContainsFunc(listAliasOpenFiles(target.alias, client), isNamedAfter) {
+	if isAuxiliary || v.isChangedSinceRename(client, target) || slices.ContainsFunc(listAliasDocuments(target.alias, client), isNamedAfter) {
 		return
 	}
 	alias, device := target.alias, lookupKey{target.alias.DirectoryId, client.User, client.GUID}
@@ -214,8 +238,9 @@ func (v *Volume) isChangedSinceRename(client Client, target *location) bool {
 // isDocumentOfRename reports whether target is a file that client had open at the rename, and has not changed since.
 func (v *Volume) isDocumentOfRename(client Client, target *location) bool {
 	version := target.shown.Version
-	return namespace.IsLive(version) && !namespace.IsDisposable(target.key.Name, version) && !v.isChangedSinceRename(client, target) &&
-		slices.Contains(listAliasOpenFiles(target.alias, client), target.key)
+	isOwnEditorFile := getEditedName(target.key.Name) != "" && isWrittenBy(version, client)
+	return namespace.IsLive(version) && !isOwnEditorFile && !namespace.IsDisposable(target.key.Name, version) && !v.isChangedSinceRename(client, target) &&
+		slices.Contains(listAliasDocuments(target.alias, client), target.key)
 }
 
 // reportMistakenOpen makes a notice for the file at target. An editor's save and a copy into a new directory send the same requests.

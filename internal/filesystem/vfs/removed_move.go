@@ -16,17 +16,53 @@ import (
 // moveCheckDelay is the time that the removing gateway gets for its restore.
 const moveCheckDelay = 4 * time.Second
 
-// mayNeedMoveCheck reports whether a removal has raced this site's move of directoryID, or still may.
-func mayNeedMoveCheck(view *replica.View, directoryID uint64) bool {
+// mayNeedMoveCheck reports whether a removal has raced a move of directoryID, or still may. change is its record, or nil.
+func mayNeedMoveCheck(view *replica.View, directoryID uint64, change *record.DirectoryChange) bool {
+	if change == nil || change.IsRemoved {
+		return false
+	}
 	report, _ := view.FindRemovedMoveReport(directoryID) // After an error, the next start checks the directory.
-	return report != nil || view.HasPendingOperation(directoryID)
+	return report != nil || view.HasPendingOperation(directoryID) || change.MergePosition != 0
+}
+
+// recordDirectoryMerge runs once a new directory has merged with directoryID, whose removal may have been pending.
+func (v *Volume) recordDirectoryMerge(directoryID uint64) {
+	v.updateRecords(func(t *transaction) error {
+		change, err := getDirectoryChange(t.View, directoryID)
+		var merged *record.DirectoryChange
+		if change.GetIsRemoved() {
+			merged = &record.DirectoryChange{Time: change.Time, Client: change.Client, LastMoveId: change.LastMoveId, MergePosition: t.Position()}
+			t.onCommit(func() { v.moveChecks.add(directoryID) })
+		}
+		t.putDirectoryChange(directoryID, merged)
+		return err
+	})
+}
+
+// reportMovedMerge reports the directory with directoryID if another site has moved it without knowing that it had been deleted and
+// made again. The move has taken the new files along.
+func (t *transaction) reportMovedMerge(directoryID uint64) error {
+	change, err := getDirectoryChange(t.View, directoryID)
+	directory, directoryErr := t.GetRemovedDirectory(directoryID)
+	if err = errors.Join(err, directoryErr); err != nil || change.GetMergePosition() == 0 || directory.LastMoveId == change.LastMoveId || directory.Site == t.volume.config.Replica.Site() {
+		return err
+	}
+	t.putDirectoryChange(directoryID, nil)
+	moverPosition, err := t.FindMoverPosition(directoryID, change.LastMoveId)
+	if moverPosition <= change.MergePosition {
+		t.Report(&record.Report{
+			Id: directory.LastMoveId, Kind: record.Report_KIND_VOID_MOVE, User: change.Client.GetUser(), DirectoryId: directory.ParentId, Name: directory.Name,
+			Detail: "directory was deleted and made again while another site moved it here, so it has the new files; `sitefs restore` has the earlier ones",
+		})
+	}
+	return err
 }
 
 // scheduleMoveCheck runs for each event of a directory.
 func (v *Volume) scheduleMoveCheck(event replica.Event) {
 	directoryID := max(event.OldDirectory.GetId(), event.Directory.GetId())
 	_ = v.read(func(view *replica.View) error { // After an error, the next start checks the directory.
-		if change, _ := getDirectoryChange(view, directoryID); change != nil && !change.IsRemoved && mayNeedMoveCheck(view, directoryID) {
+		if change, _ := getDirectoryChange(view, directoryID); mayNeedMoveCheck(view, directoryID, change) {
 			v.moveChecks.add(directoryID)
 		}
 		return nil
@@ -36,7 +72,7 @@ func (v *Volume) scheduleMoveCheck(event replica.Event) {
 // checkMovedDirectory undoes another site's removal of directoryID that has raced this site's move.
 func (v *Volume) checkMovedDirectory(ctx context.Context, directoryID uint64) (isDone bool) {
 	restore := movedTreeRestore{volume: v}
-	isPending := false
+	var isPending, isMerged bool
 	err := v.read(func(view *replica.View) error {
 		change, err := getDirectoryChange(view, directoryID)
 		if change == nil || change.IsRemoved {
@@ -47,6 +83,7 @@ func (v *Volume) checkMovedDirectory(ctx context.Context, directoryID uint64) (i
 		}
 		directory, err := view.GetRemovedDirectory(directoryID)
 		if err == nil {
+			isMerged = change.MergePosition != 0 && directory.LastMoveId != change.LastMoveId
 			restore.seenPosition = directory.MoveSeenSequence
 			restore.report, err = view.FindRemovedMoveReport(directoryID)
 		}
@@ -54,6 +91,9 @@ func (v *Volume) checkMovedDirectory(ctx context.Context, directoryID uint64) (i
 	})
 	if isPending || restore.report != nil && v.config.IsFeedCurrent != nil && !v.config.IsFeedCurrent() {
 		return false
+	}
+	if err == nil && isMerged {
+		err = v.update(func(t *transaction) error { return t.reportMovedMerge(directoryID) })
 	}
 	if err == nil && restore.report != nil {
 		err = restore.restoreDirectory(directoryID)

@@ -46,6 +46,7 @@ func (r *Reconciliation) CompleteMake(change *record.Change) (isCreated bool, er
 	}
 	if created != nil {
 		r.Retire(change)
+		r.reportDisplacedMake(change, created)
 		return true, nil
 	}
 	existing, err := index.GetSubdirectory(namespace.NewKey(operation.ParentId, operation.Name))

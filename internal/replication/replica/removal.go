@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"sitefs/internal/filesystem/namespace"
@@ -148,4 +149,18 @@ func (v *View) isIndependent(queue []*record.Change) bool {
 // IsBehindRemoval reports whether queue may only be stored whole, because a live file would bring its directory back.
 func IsBehindRemoval(queue []*record.Change) bool {
 	return len(queue) > 0 && queue[len(queue)-1].GetFile().IsBehindRemoval
+}
+
+// reportDisplacedMake reports created if change has made it ahead of the removal at its name, and it has got a conflict name.
+func (r *Reconciliation) reportDisplacedMake(change *record.Change, created *record.Directory) {
+	operation := change.GetDirectoryOperation()
+	isRemoval := func(id uint64) bool {
+		return r.GetChange(id).GetDirectoryOperation().GetKind() == record.DirectoryOperation_KIND_REMOVE
+	}
+	if created.LastMoveId == 0 && created.Name != operation.Name && slices.ContainsFunc(change.PrerequisiteIds, isRemoval) {
+		r.Report(&record.Report{
+			Id: created.Id, Kind: record.Report_KIND_VOID_MOVE, User: operation.User, DirectoryId: created.ParentId, Name: created.Name,
+			Detail: fmt.Sprintf("directory was made as %q, while another site changed the deleted directory of that name", operation.Name),
+		})
+	}
 }

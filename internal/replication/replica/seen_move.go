@@ -1,6 +1,10 @@
 package replica
 
 import (
+	"errors"
+	"io/fs"
+	"slices"
+
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/kv"
 	"sitefs/internal/storage/record"
@@ -138,4 +142,21 @@ func (v *View) FindRemovedMoveReport(directoryID uint64) (*record.Report, error)
 // ListRemovedDirectories returns the directories that the feed has removed from parentID.
 func (v *View) ListRemovedDirectories(parentID uint64) ([]*record.Directory, error) {
 	return v.replica.config.Index.ListRemovedDirectories(parentID)
+}
+
+// IsInTreeMovedBefore reports whether this site has moved directoryID or an ancestor before it had the feed at sequence.
+func (v *View) IsInTreeMovedBefore(directoryID, sequence uint64) (bool, error) {
+	isEarlierMove := func(change *record.Change) bool {
+		operation := change.GetDirectoryOperation()
+		return operation.Kind == record.DirectoryOperation_KIND_MOVE && operation.SeenSequence < sequence
+	}
+	ancestors, err := v.replica.listAncestors(directoryID)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return slices.ContainsFunc(ancestors, func(directory *record.Directory) bool {
+		stored, _ := v.replica.config.Index.GetDirectory(directory.Id) // listAncestors meets the same error.
+		isStoredMove := stored.GetLastMoveId() != 0 && stored.Site == v.replica.config.Site && stored.MoveSeenSequence < sequence
+		return isStoredMove || slices.ContainsFunc(v.replica.pending.operations[directory.Id], isEarlierMove)
+	}), err
 }

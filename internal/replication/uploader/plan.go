@@ -91,6 +91,9 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 	if u.markInheritedRemoval(r, queue, entry) {
 		return replan, nil
 	}
+	if isMarked, err := markPreventedRestore(r, queue, entry); isMarked || err != nil {
+		return replan, err
+	}
 	if hasNoEffect(r, queue, entry) {
 		r.Retire(queue...)
 		return nil, nil
@@ -293,7 +296,8 @@ func countThroughSave(queue []*record.Change, saveID uint64) int {
 func needsPut(changes []*record.Change, entry *record.Entry) bool {
 	// Another site has deleted the base too, and may undo that. Clients here have seen a later save.
 	outdatesBase := changes[0].GetFile().BaseWasLive && slices.ContainsFunc(changes, isSave)
-	return outdatesBase || changes[len(changes)-1].GetFile().RemovesInheritedSave || !getLastVersion(changes).IsTombstone || namespace.IsLive(entry.GetVersion()) || len(listHistory(changes, getLastVersion(changes))) > 0
+	last := changes[len(changes)-1].GetFile()
+	return outdatesBase || last.RemovesInheritedSave || last.PreventsRestore || !getLastVersion(changes).IsTombstone || namespace.IsLive(entry.GetVersion()) || len(listHistory(changes, getLastVersion(changes))) > 0
 }
 
 // markInheritedRemoval reports whether it has made the last change of queue need a put. Without that tombstone, a late put
@@ -308,6 +312,21 @@ func (u *upload) markInheritedRemoval(r *replica.Reconciliation, queue []*record
 	}
 	r.Modify(last).GetFile().RemovesInheritedSave = true
 	return true
+}
+
+// markPreventedRestore reports whether it has made the last change of queue need a put, although entry is a delete of its file too.
+// The site of that delete restores its files if it has raced this site's move of their directory, unless their tombstones are another's.
+func markPreventedRestore(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) (isMarked bool, err error) {
+	if !queue[0].GetFile().BaseWasLive || needsPut(queue, entry) || isTransient(getLastVersion(queue).Name) {
+		return false, nil
+	}
+	if !r.HasRace(queue) || entry.Version.Replaced == nil || entry.Version.IsRenamed || replica.IsOverridden(queue, entry) {
+		return false, nil
+	}
+	if isMarked, err = r.IsInTreeMovedBefore(entry.DirectoryId, entry.Sequence); isMarked {
+		r.Modify(queue[len(queue)-1]).GetFile().PreventsRestore = true
+	}
+	return isMarked, err
 }
 
 // storesOnlyHistory reports whether one put stores queue, and leaves a transient name absent. No client sees

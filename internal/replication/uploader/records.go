@@ -15,8 +15,13 @@ import (
 // maxRecordsPerStep bounds the directory operations that are published together.
 const maxRecordsPerStep = 1024
 
-// removalTimeout is how long a new directory waits for the removal of an old one at its name before it may merge with that.
-const removalTimeout = 3 * time.Second
+const (
+	// removalTimeout is how long a new directory waits for the removal of an old one at its name, which waits for a large file, before
+	// it may merge with that.
+	removalTimeout = 3 * time.Second
+	// smallRemovalTimeout replaces it if all files are small. It outlasts their commits after an outage, which does not count.
+	smallRemovalTimeout = 18 * time.Second
+)
 
 // planFeedRecord plans a directory operation or a report, which exist only in the feed.
 func (u *upload) planFeedRecord(r *replica.Reconciliation) (step, error) {
@@ -28,7 +33,7 @@ func (u *upload) planFeedRecord(r *replica.Reconciliation) (step, error) {
 		if !r.AwaitsOnlyRemoval(change) {
 			return nil, u.planWaitingRemoval(r, change)
 		}
-		if u.hold(change, removalTimeout) {
+		if u.holdForRemoval(r, change) {
 			return nil, nil
 		}
 		if canPrecede, err := r.CanPrecedeRemoval(change); !canPrecede || !u.config.Feed.IsCurrent() {
@@ -57,6 +62,27 @@ func (u *upload) planFeedRecord(r *replica.Reconciliation) (step, error) {
 		}
 		return u.completeRecords(changes)
 	}, nil
+}
+
+// holdForRemoval reports whether change, a make, goes on waiting for the removal at its name, and then makes the task run again.
+func (u *upload) holdForRemoval(r *replica.Reconciliation, change *record.Change) bool {
+	now := u.config.Runtime.Now()
+	age := now.Sub(u.scheduler.recordBlocked(change, now, !u.config.Feed.IsCurrent())).Abs()
+	awaitsLargeFile := func(awaited *record.Change) bool {
+		return awaited.GetFile() != nil && slices.ContainsFunc(r.GetQueue(replica.GetKey(awaited.GetFile())), isLargeSave)
+	}
+	listAwaited := func(awaited *record.Change) []*record.Change {
+		return listPendingPrerequisites(r, []*record.Change{awaited})
+	}
+	if age >= smallRemovalTimeout || age >= removalTimeout && canReach(change, awaitsLargeFile, listAwaited) {
+		return false
+	}
+	u.scheduler.wakeAfter(u.task.job, removalTimeout-age%removalTimeout)
+	return true
+}
+
+func isLargeSave(change *record.Change) bool {
+	return getVersion(change).Content.GetSize() > smallFileBytes
 }
 
 func isMove(change *record.Change) bool {
@@ -88,8 +114,7 @@ func (u *upload) planWaitingRemoval(r *replica.Reconciliation, change *record.Ch
 		return nil
 	}
 	return r.ReleaseRemoval(change, func(queue []*record.Change) bool {
-		isLarge := func(change *record.Change) bool { return getVersion(change).Content.GetSize() > smallFileBytes }
-		return slices.ContainsFunc(queue, isLarge) && countFitting(queue) == len(queue)
+		return slices.ContainsFunc(queue, isLargeSave) && countFitting(queue) == len(queue)
 	})
 }
 

@@ -275,8 +275,10 @@ type FileChange struct {
 	EarlierSeriesIds []uint64 `protobuf:"fixed64,141,rep,packed,name=earlier_series_ids,json=earlierSeriesIds,proto3" json:"earlier_series_ids,omitempty"`
 	// In a tombstone: a pair's former primary has a save that it removes, and may store that.
 	RemovesInheritedSave bool `protobuf:"varint,142,opt,name=removes_inherited_save,json=removesInheritedSave,proto3" json:"removes_inherited_save,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// In a tombstone: another site has deleted the file too, and would undo that because this site has moved its directory.
+	PreventsRestore bool `protobuf:"varint,210,opt,name=prevents_restore,json=preventsRestore,proto3" json:"prevents_restore,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FileChange) Reset() {
@@ -512,6 +514,13 @@ func (x *FileChange) GetRemovesInheritedSave() bool {
 	return false
 }
 
+func (x *FileChange) GetPreventsRestore() bool {
+	if x != nil {
+		return x.PreventsRestore
+	}
+	return false
+}
+
 // LocalWrite is a journal record that sets or deletes a key of the gateway's local state.
 type LocalWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -581,7 +590,7 @@ const file_change_proto_rawDesc = "" +
 	"\x04file\x18\x05 \x01(\v2\x19.sitefs.record.FileChangeH\x00R\x04file\x12T\n" +
 	"\x13directory_operation\x18\x06 \x01(\v2!.sitefs.record.DirectoryOperationH\x00R\x12directoryOperation\x12/\n" +
 	"\x06report\x18\a \x01(\v2\x15.sitefs.record.ReportH\x00R\x06reportB\x06\n" +
-	"\x04kind\"\x8a\v\n" +
+	"\x04kind\"\xb6\v\n" +
 	"\n" +
 	"FileChange\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
@@ -616,7 +625,8 @@ const file_change_proto_rawDesc = "" +
 	"\x16lost_history_put_count\x18\x83\x01 \x01(\rR\x13lostHistoryPutCount\x12-\n" +
 	"\x12is_recovered_draft\x18\x8c\x01 \x01(\bR\x10isRecoveredDraft\x12-\n" +
 	"\x12earlier_series_ids\x18\x8d\x01 \x03(\x06R\x10earlierSeriesIds\x125\n" +
-	"\x16removes_inherited_save\x18\x8e\x01 \x01(\bR\x14removesInheritedSave\"\x9f\x01\n" +
+	"\x16removes_inherited_save\x18\x8e\x01 \x01(\bR\x14removesInheritedSave\x12*\n" +
+	"\x10prevents_restore\x18\xd2\x01 \x01(\bR\x0fpreventsRestore\"\x9f\x01\n" +
 	"\bSaveStep\x12\x19\n" +
 	"\x15SAVE_STEP_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSAVE_STEP_WRITE\x10\x01\x12\x1d\n" +

@@ -44,6 +44,8 @@ type DirectoryChange struct {
 	EarlySaveIds []uint64 `protobuf:"fixed64,11,rep,packed,name=early_save_ids,json=earlySaveIds,proto3" json:"early_save_ids,omitempty"`
 	// The seen_sequence of another site's move that has raced the removal, or 0.
 	MoverPosition uint64 `protobuf:"varint,12,opt,name=mover_position,json=moverPosition,proto3" json:"mover_position,omitempty"`
+	// The feed position at which a new directory has taken the place of this removed one, or 0. is_removed is then unset.
+	MergePosition uint64 `protobuf:"varint,210,opt,name=merge_position,json=mergePosition,proto3" json:"merge_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *DirectoryChange) GetMoverPosition() uint64 {
 	return 0
 }
 
+func (x *DirectoryChange) GetMergePosition() uint64 {
+	if x != nil {
+		return x.MergePosition
+	}
+	return 0
+}
+
 // TemporaryDirectory is the directory that a device has given a temporary name.
 type TemporaryDirectory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -226,7 +235,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\rsitefs.record\x1a\vlocal.proto\"\xe9\x03\n" +
+	"\x0fdirectory.proto\x12\rsitefs.record\x1a\vlocal.proto\"\x91\x04\n" +
 	"\x0fDirectoryChange\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x125\n" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12(\n" +
@@ -245,7 +254,8 @@ const file_directory_proto_rawDesc = "" +
 	" \x01(\rR\vnoticeCount\x12.\n" +
 	"\x12summarized_authors\x18\xaa\x01 \x03(\tR\x11summarizedAuthors\x12$\n" +
 	"\x0eearly_save_ids\x18\v \x03(\x06R\fearlySaveIds\x12%\n" +
-	"\x0emover_position\x18\f \x01(\x04R\rmoverPosition\"K\n" +
+	"\x0emover_position\x18\f \x01(\x04R\rmoverPosition\x12&\n" +
+	"\x0emerge_position\x18\xd2\x01 \x01(\x04R\rmergePosition\"K\n" +
 	"\x12TemporaryDirectory\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryIdB Z\x1esitefs/internal/storage/recordb\x06proto3"
