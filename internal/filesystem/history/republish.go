@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -164,6 +165,25 @@ func (r *Reader) RestrictDirectoryAccess(ctx context.Context, directory *Directo
 		restricted = directory.Metadata.GetSecurityDescriptor()
 	}
 	return restricted, excluded, errors.Join(restrictedErr, extendedErr)
+}
+
+// FindFormerDescriptor implements vfs.History.
+func (r *Reader) FindFormerDescriptor(ctx context.Context, path string) ([]byte, error) {
+	components, err := r.ResolvePath(path)
+	if err != nil {
+		return nil, err
+	}
+	directories := omitOtherPaths(components[len(components)-1]).Directories
+	if len(directories) == 0 {
+		return nil, nil
+	}
+	// The index can still show at path a directory that this site has removed or moved.
+	last := slices.MaxFunc(directories, func(a, b *Directory) int { return cmp.Compare(a.endTime, b.endTime) })
+	if len(last.Metadata.GetSecurityDescriptor()) == 0 {
+		return nil, nil
+	}
+	descriptor, _, err := r.RestrictDirectoryAccess(ctx, last)
+	return descriptor, err
 }
 
 // restrictToReaders applies the revocations that missed a file or directory because it left directoryID at

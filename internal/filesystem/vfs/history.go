@@ -24,6 +24,19 @@ type History interface {
 	ListSavesSince(ctx context.Context, key namespace.Key, since time.Time) ([]*record.Version, error)
 	// RestrictFileAccess returns the security descriptor for a new file with the content of version.
 	RestrictFileAccess(ctx context.Context, directoryID uint64, version *record.Version, limits ...*record.Entry) ([]byte, error)
+	FormerDescriptorFinder
+}
+
+// FormerDescriptorFinder is implemented by a file system that has a history.
+type FormerDescriptorFinder interface {
+	// FindFormerDescriptor returns the security descriptor for a new directory in place of the last one at path. It is empty
+	// if there was none, or that stored none.
+	FindFormerDescriptor(ctx context.Context, path string) ([]byte, error)
+}
+
+// FindFormerDescriptor implements FormerDescriptorFinder.
+func (v *Volume) FindFormerDescriptor(ctx context.Context, path string) ([]byte, error) {
+	return v.config.History.FindFormerDescriptor(ctx, path)
 }
 
 // HistoryHandle is a read-only handle of an earlier state. Reading it does not count as a load.

@@ -202,7 +202,8 @@ func (r *Reconciliation) SaveOverEntry(entry *record.Entry, combined *record.Ver
 }
 
 // RecoverDirectory returns nil if the directory id exists in the feed. Otherwise it returns the
-// pending make of id, and stages one in the root if the journal has lost the original.
+// pending make of id, and stages one in the root if the journal or a restored bucket lacks the original. That has the
+// access rights of its first file, and a report.
 func (r *Reconciliation) RecoverDirectory(id uint64) (*record.Change, error) {
 	directory, err := r.replica.config.Index.GetDirectory(id)
 	if directory != nil || err != nil {
@@ -214,8 +215,19 @@ func (r *Reconciliation) RecoverDirectory(id uint64) (*record.Change, error) {
 	if err := r.RequireScope(AllDirectories); err != nil {
 		return nil, err
 	}
-	r.stageMake(id, namespace.RootID, fmt.Sprintf("recovered %016x", id), nil, "")
-	return r.changes[len(r.changes)-1], nil
+	var first *record.Version
+	r.replica.pending.queues.visitDirectory(id, "", func(_ namespace.Key, queue []*record.Change) bool {
+		first = namespace.GetLastLive(queue[len(queue)-1].GetFile().Version)
+		return first == nil
+	})
+	name := fmt.Sprintf("recovered %016x", id)
+	r.stageMake(id, namespace.RootID, name, &record.Metadata{SecurityDescriptor: first.GetMetadata().GetSecurityDescriptor()}, "")
+	makeChange := r.changes[len(r.changes)-1]
+	r.Report(&record.Report{
+		Id: id, Kind: record.Report_KIND_VOID_MOVE, User: first.GetUser(), DirectoryId: namespace.RootID, Name: name,
+		Detail: "files were saved in a directory whose path is unknown, so they are here; move them, and check their access rights",
+	})
+	return makeChange, nil
 }
 
 // CancelRenameSource keeps a file under its old name when the change destinationID, which renamed

@@ -13,6 +13,7 @@ import (
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
+	"sitefs/internal/replication/bucketcopy"
 	"sitefs/internal/replication/presence"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/server/admin/api"
@@ -197,6 +198,11 @@ func (s *Service) runRestore(ctx context.Context, job *restore.Job) error {
 func (s *Service) findPastClockErrors(ctx context.Context, instant time.Time) map[string]time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
+	if origin, _ := bucketcopy.ReadOrigin(ctx, s.site.Store); origin.IsCopy { // A copied batch has the time of the copy.
+		if copyTime, err := bucketcopy.ReadCopyTime(ctx, platform.System{}, s.site.Store); err == nil && instant.Before(copyTime.Add(time.Minute)) {
+			return nil
+		}
+	}
 	offsets, _ := s.site.Feed.Log().FindClockErrors(ctx, s.site.Index.Position(), instant, restore.MinClockOffset) // A partial result is valid.
 	return offsets
 }

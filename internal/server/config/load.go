@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -53,8 +55,36 @@ func parse(data []byte, directory string) (*Config, error) {
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(config); err != nil {
 		return nil, describeDecodeError(err)
 	}
+	var document map[string]any
+	if err := toml.Unmarshal(data, &document); err != nil {
+		return nil, describeDecodeError(err)
+	}
+	if err := checkKeySpellings(document, ""); err != nil {
+		return nil, err
+	}
 	config.normalize(directory)
 	return config, config.validateCommon()
+}
+
+// checkKeySpellings refuses two keys of one table beneath value that differ only in case. The decoder takes both for one
+// field, and discards the first.
+func checkKeySpellings(value any, prefix string) (err error) {
+	switch value := value.(type) {
+	case []any:
+		for _, element := range value {
+			err = cmp.Or(err, checkKeySpellings(element, prefix))
+		}
+	case map[string]any:
+		spellings := map[string]string{}
+		for _, key := range slices.Sorted(maps.Keys(value)) {
+			if other, isRepeated := spellings[strings.ToLower(key)]; isRepeated {
+				return fmt.Errorf("keys %q and %q differ only in case, expected one spelling", prefix+other, prefix+key)
+			}
+			spellings[strings.ToLower(key)] = key
+			err = cmp.Or(err, checkKeySpellings(value[key], prefix+key+"."))
+		}
+	}
+	return err
 }
 
 // describeDecodeError adds the line and key. It leaves out the source text, which may hold a secret.

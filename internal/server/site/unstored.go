@@ -147,7 +147,7 @@ func (s *Site) FetchUnstoredFiles(ctx context.Context, siteName string) (files [
 		isInDraft := slices.ContainsFunc(drafts, func(draft *record.EntryHeader) bool {
 			return draft.Path == file.Path && draft.Head.User == file.User && draft.Head.SaveTime == file.SaveTime
 		})
-		if file.AcceptTime >= storedBefore && !isInDraft && !s.showsChange(siteName, file) {
+		if file.AcceptTime >= storedBefore && !isInDraft && !s.showsChange(siteName, file) && !s.hasReplacedChange(ctx, siteName, file) {
 			files = append(files, file)
 		}
 	}
@@ -166,6 +166,14 @@ func (s *Site) showsChange(siteName string, file *record.UnstoredChange) (isShow
 		return err
 	})
 	return isShown
+}
+
+// hasReplacedChange reports whether that change was stored, and another site has replaced it since.
+func (s *Site) hasReplacedChange(ctx context.Context, siteName string, file *record.UnstoredChange) bool {
+	entry, _ := s.Index.GetEntry(namespace.NewKey(file.DirectoryId, path.Base(file.Path))) // After an error, the change counts as lost.
+	return file.OmittedCount == 0 && s.History.HasStoredChange(ctx, entry, file.SaveTime, func(version *record.Version) bool {
+		return version.GetSite() == siteName && version.GetSaveTime() == file.SaveTime
+	})
 }
 
 // ReportLostChanges durably reports to every site what the named site's lost disk was last known to hold.

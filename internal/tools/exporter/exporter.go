@@ -182,6 +182,9 @@ func (e *Exporter) Run(ctx context.Context) (err error) {
 	if err := e.checkListings(ctx); err != nil {
 		return err
 	}
+	if err := e.reportFlushedSaves(ctx); err != nil {
+		return err
+	}
 	if err := e.reportUnstoredChanges(ctx); err != nil {
 		return err
 	}

@@ -2,12 +2,16 @@ package exporter
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"strings"
 	"time"
 
+	"sitefs/internal/filesystem/history"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/platform"
+	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 	"sitefs/internal/tools/stored"
 )
@@ -39,7 +43,7 @@ func (e *Exporter) reportUnstoredChanges(ctx context.Context) error {
 			if change.AcceptTime < status.ComputeStoredTime(last) || e.startTime != 0 && change.AcceptTime > e.startTime {
 				continue
 			}
-			if err := e.checkUnstoredChange(status, change); err != nil {
+			if err := e.checkUnstoredChange(ctx, status, change); err != nil {
 				return err
 			}
 		}
@@ -47,7 +51,7 @@ func (e *Exporter) reportUnstoredChanges(ctx context.Context) error {
 	return nil
 }
 
-func (e *Exporter) checkUnstoredChange(status *record.SiteStatus, change *record.UnstoredChange) error {
+func (e *Exporter) checkUnstoredChange(ctx context.Context, status *record.SiteStatus, change *record.UnstoredChange) error {
 	suffix := fmt.Sprintf("by %q, which site %q had not stored at %s", change.User, status.Site, time.Unix(0, status.Time).UTC().Format(time.RFC3339))
 	if change.OmittedCount > 0 {
 		e.reportUnstored(status.Site, "/", "the export may lack changes of %d further files %s", change.OmittedCount, suffix)
@@ -57,11 +61,53 @@ func (e *Exporter) checkUnstoredChange(status *record.SiteStatus, change *record
 		return nil
 	}
 	entry, err := e.config.Volume.Index.GetEntry(namespace.NewKey(change.DirectoryId, path.Base(change.Path)))
-	version := entry.GetVersion()
-	if isStored := version.GetSite() == status.Site && version.GetSaveTime() >= change.SaveTime || version.GetSaveTime() == change.SaveTime; err == nil && !isStored {
+	if err != nil {
+		return err
+	}
+	includesChange := func(version *record.Version) bool {
+		return version.GetSite() == status.Site && version.GetSaveTime() >= change.SaveTime || version.GetSaveTime() == change.SaveTime
+	}
+	reader := history.NewReader(history.Config{Runtime: platform.System{}, Index: e.config.Volume.Index, Store: e.config.Volume.Store})
+	if !reader.HasStoredChange(ctx, entry, change.SaveTime, includesChange) {
 		e.reportUnstored(status.Site, change.Path, "the export lacks a change (%s) %s", change.Kind, suffix)
 	}
-	return err
+	return nil
+}
+
+// reportFlushedSaves reports the files that are open, and whose last flushed save is only a draft. A cut-off save has a report.
+func (e *Exporter) reportFlushedSaves(ctx context.Context) error {
+	const concurrency = 32
+	volume := e.config.Volume
+	reports, _, err := volume.Index.SelectReports(func(report *record.Report) bool {
+		return report.Kind == record.Report_KIND_CUT_OFF_SAVE || report.Kind == record.Report_KIND_DRAFT
+	})
+	if err != nil {
+		return err
+	}
+	isReported := map[string]bool{}
+	for _, report := range reports {
+		isReported[fmt.Sprintf("%016x", report.Id)] = true
+	}
+	return objectstore.VisitKeys(ctx, platform.System{}, volume.Store, record.DraftPrefix, concurrency, func(ctx context.Context, versions []objectstore.ObjectInfo) error {
+		if versions[0].IsDeleteMarker || isReported[path.Base(versions[0].Key)] {
+			return nil
+		}
+		draft, err := history.ReadEntry(ctx, volume.Store, versions[0].Key, versions[0].VersionID)
+		if errors.Is(err, objectstore.ErrNotFound) || stored.IsDamage(err) { // It was collected, or `verify` reports it.
+			return nil
+		} else if err != nil {
+			return err
+		}
+		head := draft.Header.Head
+		if !namespace.IsLive(head) || namespace.IsEphemeral(head.Name) || !strings.HasPrefix(foldPath(draft.Header.Path), foldPath(e.config.Path)) {
+			return nil
+		}
+		entry, err := volume.Index.GetEntry(namespace.NewKey(draft.Header.DirectoryId, head.Name))
+		if version := entry.GetVersion(); err == nil && (version.GetSite() != head.Site || version.GetSaveTime() < head.SaveTime) {
+			e.reportUnstored(head.Site, draft.Header.Path, "the export lacks what %q has flushed at site %q, because the file is still open", head.User, head.Site)
+		}
+		return err
+	})
 }
 
 // foldPath returns a folded path that starts and ends with a slash.

@@ -272,7 +272,8 @@ func (v *Verifier) checkHeads(ctx context.Context) error {
 		case err != nil || entry.GetVersionId() == head.VersionID:
 		case key.ObjectKey() != head.Key:
 			return v.reportWrongHead(ctx, head, "the object is for %q, whose key is %s", header.Path, key.ObjectKey())
-		case header.Generation == entry.GetGeneration() && header.Head.SaveId == entry.GetVersion().GetSaveId(): // The bucket is a copy.
+		case header.Generation == entry.GetGeneration() && header.Head.SaveId == entry.GetVersion().GetSaveId():
+			return v.checkRepeatedHead(ctx, head, entry)
 		case feed.PrecedesAdoption(namespace.NewEntry(header, head.ETag, head.VersionID), entry):
 		case header.Generation <= entry.GetGeneration():
 			return v.reportWrongHead(ctx, head, "the current object of %q is version %q of generation %d, but the feed has version %q of generation %d",
@@ -286,6 +287,28 @@ func (v *Verifier) checkHeads(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// checkRepeatedHead checks head, the current object of entry under another version ID. The bucket is a copy, or the object
+// has been put again. A copy of the bucket would then get only head.
+func (v *Verifier) checkRepeatedHead(ctx context.Context, head objectstore.ObjectInfo, entry *record.Entry) error {
+	if !namespace.IsLive(entry.Version) || head.ETag == entry.Etag {
+		return nil
+	}
+	var bodies [2][]byte
+	for index, versionID := range []string{entry.VersionId, head.VersionID} {
+		object, err := v.volume.Store.Get(ctx, head.Key, objectstore.GetOptions{VersionID: versionID})
+		if errors.Is(err, objectstore.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		bodies[index] = object.Body
+	}
+	if bytes.Equal(bodies[0], bodies[1]) {
+		return nil
+	}
+	return v.reportWrongHead(ctx, head, "the current version %q has other bytes than version %q, which the feed has", head.VersionID, entry.VersionId)
 }
 
 // confirmSuspects catches up, and reports the suspects that later saves do not explain.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sitefs/internal/filesystem/history"
+	"sitefs/internal/storage/record"
 )
 
 // A save time is on the clock of the saving gateway, and later than that of the version before it.
@@ -33,16 +34,27 @@ func (j *Job) checkClocks(ctx context.Context, t task) error {
 		}
 	}
 	for _, file := range t.child.Files {
-		timeline, err := j.History.ReadTimeline(ctx, file.Entry, j.getEarliestSaveTime())
-		if err != nil {
+		if err := j.checkEntryClocks(ctx, file.Entry); err != nil {
 			return err
 		}
-		for _, version := range timeline.Versions {
-			offset := j.ClockOffsets[version.Site]
-			if history.IsAfter(version.Version, j.Request.At) != history.IsAfter(version.Version, j.Request.At.Add(offset)) {
-				return skipError(fmt.Sprintf("the clock of site %s differs by %v, which misdates a change near that time; choose an earlier time, or a version in the dashboard",
-					version.Site, offset.Round(time.Second)))
-			}
+	}
+	return nil
+}
+
+// checkEntryClocks is checkClocks for the versions of one name. entry may be nil.
+func (j *Job) checkEntryClocks(ctx context.Context, entry *record.Entry) error {
+	if len(j.ClockOffsets) == 0 || entry == nil {
+		return nil
+	}
+	timeline, err := j.History.ReadTimeline(ctx, entry, j.getEarliestSaveTime())
+	if err != nil {
+		return err
+	}
+	for _, version := range timeline.Versions {
+		offset := j.ClockOffsets[version.Site]
+		if history.IsAfter(version.Version, j.Request.At) != history.IsAfter(version.Version, j.Request.At.Add(offset)) {
+			return skipError(fmt.Sprintf("the clock of site %s differs by %v, which misdates a change near that time; choose an earlier time, or a version in the dashboard",
+				version.Site, offset.Round(time.Second)))
 		}
 	}
 	return nil

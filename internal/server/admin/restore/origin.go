@@ -93,6 +93,9 @@ func (j *Job) checkRestorable(ctx context.Context, t task, origin history.Versio
 	if j.checkNoWriter(originPath) != nil {
 		return nil, unrestorable
 	}
+	if err := j.checkEntryClocks(ctx, entry); err != nil {
+		return nil, err
+	}
 	if err := j.checkReadable(ctx, origin.Version); err != nil {
 		return nil, err
 	}

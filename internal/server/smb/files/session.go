@@ -156,14 +156,20 @@ func (s *Session) hasShareRoot(share Share) bool {
 	return err == nil && info.IsDirectory && names.IsEqual(handle.Path(), share.Path)
 }
 
-// createShareRoot creates the share's directory and its parents. They store no descriptor, so they
-// inherit that of the nearest ancestor with one.
+// createShareRoot creates the share's directory and its parents. Each gets the descriptor of the last directory
+// that had its path. Without one, it inherits that of the nearest ancestor with one.
 func (s *Session) createShareRoot(share Share) error {
 	for end := 1; end <= len(share.Path); end++ {
 		if end < len(share.Path) && share.Path[end] != '/' {
 			continue
 		}
 		options := vfs.OpenOptions{Create: !share.ReadOnly, Directory: true}
+		if finder, isFinder := s.server.fileSystem.(vfs.FormerDescriptorFinder); isFinder {
+			var err error
+			if options.SecurityDescriptor, err = finder.FindFormerDescriptor(context.Background(), share.Path[:end]); err != nil {
+				return err
+			}
+		}
 		handle, err := s.server.fileSystem.Open(context.Background(), s.identity.Client, share.Path[:end], options)
 		if err != nil {
 			return err
