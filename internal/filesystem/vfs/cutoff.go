@@ -48,7 +48,7 @@ func (v *Volume) KeepDamagedEdit(ctx context.Context, directoryID uint64, edit *
 }
 
 func describeSalvage(content *record.Content, lostBytes int64) string {
-	return fmt.Sprintf("an edit of a damaged file; it has every written byte, and zeros for %d of its %d bytes", lostBytes, content.Size)
+	return fmt.Sprintf("an edit of a damaged file; it has every readable byte, and zeros for %d of its %d bytes", lostBytes, content.Size)
 }
 
 // SalvageCutOffSave replaces a cut-off save, whose stored base is damaged, and its report by what is readable of it.

@@ -10,6 +10,7 @@ import (
 
 	"sitefs/internal/filesystem/statecodec"
 	"sitefs/internal/storage/journal"
+	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/record"
 )
 
@@ -86,6 +87,13 @@ func (v *Volume) decodeState(f *recoveredFile) (*fileState, error) {
 	}
 	if slices.ContainsFunc(state.contents, func(content *record.Content) bool { return !v.config.Cache.IsAvailable(content) }) {
 		return nil, errors.New("a version that a session builds on has left the journal unstored")
+	}
+	var copies []*cache.WorkingCopy
+	for _, log := range f.logs {
+		copies = append(copies, log.copy.WorkingCopy)
+	}
+	if err := v.config.Cache.FindDamage(state.contents, copies); err != nil {
+		return nil, fmt.Errorf("read the answered writes of the sessions: %w", err)
 	}
 	return state, nil
 }

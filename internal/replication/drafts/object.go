@@ -23,7 +23,7 @@ var errNewerObject = errors.New("the stored draft is newer than this disk")
 func (s *Store) storeObject(ctx context.Context, d *trackedDraft, draft *record.Draft, onStored func(*record.Content) error) error {
 	manifest, payload, err := s.config.Cache.PrepareDraft(ctx, draft.Version.Content)
 	s.setPrepared(d, draft.Version.Content)
-	if onStored != nil && cache.IsStoredDamage(err) && s.config.SalvageCutOffSave != nil {
+	if onStored != nil && (cache.IsStoredDamage(err) || errors.Is(err, cache.ErrDamaged)) && s.config.SalvageCutOffSave != nil {
 		now := s.config.Runtime.Now()
 		if d.damagedSince = cmp.Or(d.damagedSince, now); now.Sub(d.damagedSince) >= repairTimeout {
 			err = errors.Join(err, s.config.SalvageCutOffSave(ctx, draft.Id)) // The retry stores the result.

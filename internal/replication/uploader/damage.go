@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/record"
@@ -117,10 +118,29 @@ func (u *upload) dropDamaged(r *replica.Reconciliation, version *record.Version,
 	r.Report(&record.Report{
 		Id: version.SaveId, Kind: record.Report_KIND_DAMAGED_SAVE, User: version.User, DirectoryId: u.task.key.DirectoryID, Name: version.Name, Detail: cause.Error(),
 	})
-	removeSave(r, slices.Concat(r.GetQueue(u.task.key), r.GetSuperseded(u.task.key)), version.SaveId, func(change *record.Change) {
+	retire := func(change *record.Change) {
 		r.Retire(change)
 		r.CancelRenameSource(change.Id)
-	})
+	}
+	removal := findRemovalStep(r.GetQueue(u.task.key), version.SaveId)
+	removeSave(r, slices.Concat(r.GetQueue(u.task.key), r.GetSuperseded(u.task.key)), version.SaveId, retire)
+	if removal != nil { // By itself it would delete the document.
+		removeSave(r, r.GetQueue(u.task.key), removal.SaveId, retire)
+	}
+}
+
+// findRemovalStep returns the tombstone of queue that has made way for the save saveID, or nil.
+func findRemovalStep(queue []*record.Change, saveID uint64) *record.Version {
+	index := slices.IndexFunc(queue, func(change *record.Change) bool { return getVersion(change).SaveId == saveID })
+	if index < 1 || !isTombstone(queue[index-1]) || hasAttempt(queue[index-1]) {
+		return nil
+	}
+	removal, saved := queue[index-1].GetFile(), queue[index].GetFile()
+	isSameClient := saved.ClientId != 0 && saved.ClientId == removal.ClientId
+	if isSameClient && !removal.IsRenameSource || merge.IsSameDocument(removal.Version.GetReplaced().GetMetadata(), saved.Version.Metadata) {
+		return removal.Version
+	}
+	return nil
 }
 
 // removeSave calls remove for those of changes that have saveID, and gives their base and prerequisites to the next change.

@@ -183,7 +183,8 @@ func (s *Service) GetTransfers(ctx context.Context, _ api.Empty) (api.Transfers,
 	if transfers.PendingCount == 0 {
 		transfers.PendingCount = flushed.ReleasedCount
 	}
-	if isRepublishing || s.site.IsInheritanceUnrecorded() { // Changes from before a new index or a takeover are the oldest, and have no ID.
+	// Changes from before a new index or a takeover, and saves whose check may still need their bytes, are the oldest and have no ID.
+	if isRepublishing || s.site.IsInheritanceUnrecorded() || s.site.Cache.HasOverdueCheck() {
 		transfers.PendingCount, transfers.OldestChangeID, transfers.NewestChangeID = transfers.PendingCount+1, 0, 0
 	}
 	return transfers, err

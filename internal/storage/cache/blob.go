@@ -20,7 +20,7 @@ const writebackBytes = 2 << 20
 // when it is recorded or to a file when it grows. Only its working copy appends to it, or records it as a payload.
 type blob struct {
 	id uint64
-	// account is nil if the blob was recovered.
+	// account is nil if the blob has no writer.
 	account *account
 
 	// Guarded by Cache.mu. recordIDs describe recordedSize bytes, and sealed content may have the first sealedSize.
@@ -36,6 +36,8 @@ type blob struct {
 	isLogged atomic.Bool
 	// hasUsedPeer says that a damaged block has been read from the peer.
 	hasUsedPeer atomic.Bool
+	// storedForm is nil until a content with bytes of the blob is stored.
+	storedForm atomic.Pointer[storedForm]
 
 	// writer and syncing are set before isFile. writer stays open until the blob is complete and synced, because
 	// the kernel may forget a write-back error of a closed file.

@@ -143,7 +143,7 @@ func (c *Cache) readExtents(ctx context.Context, parts []extent, buffer []byte) 
 	for _, part := range parts {
 		switch target := buffer[part.offset-parts[0].offset:][:part.size]; {
 		case part.blob != nil:
-			err = c.readBlob(part.blob, target, part.sourceOffset)
+			err = c.readBlobOrStoredForm(ctx, part.blob, target, part.sourceOffset)
 		case part.base != nil:
 			_, err = c.ReadAt(ctx, part.base, target, part.sourceOffset)
 		default:

@@ -36,10 +36,11 @@ func (c *Cache) prepare(ctx context.Context, content, deltaBase *record.Content,
 		}
 		if stored.Size > c.config.InlineBytes {
 			v, err := c.loadExactView(ctx, stored)
-			if err != nil {
+			// The cache may have every byte of a version that the collector has deleted.
+			if err != nil && (!IsStoredDamage(err) || !c.IsCached(stored)) {
 				return nil, payload, err
 			}
-			if !slices.ContainsFunc(v.manifest.Chunks, func(chunk *record.Chunk) bool { return len(chunk.PackId) == 0 }) {
+			if err == nil && !slices.ContainsFunc(v.manifest.Chunks, func(chunk *record.Chunk) bool { return len(chunk.PackId) == 0 }) {
 				return v.manifest, payload, nil
 			}
 		}
@@ -52,7 +53,7 @@ func (c *Cache) prepare(ctx context.Context, content, deltaBase *record.Content,
 			return nil, payload, err
 		}
 		if reusesRewritten {
-			bases.rewritten = &rewrittenSet{cache: c, isUsed: map[*record.Chunk]bool{}}
+			bases.rewritten = &rewrittenSet{cache: c, local: local, isUsed: map[*record.Chunk]bool{}}
 		}
 		manifest, newPayload, err := c.prepareLocal(ctx, local, bases, payload, onSent)
 		if err != nil {
@@ -99,7 +100,7 @@ func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases bas
 			if err == nil {
 				bases.sources.startCheck(ctx, manifest)
 				if bases.rewritten != nil {
-					c.startRewrittenCheck(bases)
+					c.startRewrittenCheck(bases, manifest)
 				}
 			}
 			return packs.finish(err, func(packIDs [][]byte) {

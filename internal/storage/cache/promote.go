@@ -51,6 +51,7 @@ func (c *Cache) Promote(content *record.Content, manifest *record.Manifest, loca
 	c.endUpload(local)
 	pinNames = c.takePendingPins(local.id)
 	c.mu.Unlock()
+	recordStoredForm(local, stored)
 	c.rebaseWorkingCopy(local, stored)
 	return c.setPins(pinNames, v, local.id)
 }

@@ -90,15 +90,23 @@ func (c *Cache) RepairPacks(ctx context.Context, manifest *record.Manifest) (rem
 			return nil
 		})
 	}
+	return c.repairChunks(ctx, manifest.Chunks, func(chunk *record.Chunk) []byte {
+		data, _ := c.items.Get(slab.Key(chunk.Hash))
+		return data
+	})
+}
+
+// repairChunks is RepairPacks for chunks, whose bytes readChunk may have.
+func (c *Cache) repairChunks(ctx context.Context, chunks []*record.Chunk, readChunk func(*record.Chunk) []byte) (remainingDamage error) {
 	chunksByPack := map[string][]*record.Chunk{}
-	for _, chunk := range manifest.Chunks {
+	for _, chunk := range chunks {
 		if len(chunk.PackId) > 0 {
 			key := record.FormatPackKey(chunk.PackId)
 			chunksByPack[key] = append(chunksByPack[key], chunk)
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(chunksByPack)) {
-		err := c.repairPack(ctx, key, chunksByPack[key])
+		err := c.repairPack(ctx, key, chunksByPack[key], readChunk)
 		if err != nil && !IsStoredDamage(err) {
 			return err
 		}
@@ -109,7 +117,7 @@ func (c *Cache) RepairPacks(ctx context.Context, manifest *record.Manifest) (rem
 
 // repairPack puts a new version of the pack. Chunks keep their offsets, so that repairs every manifest
 // that names them. Lost chunks of other manifests become zeros, until those are repaired in turn.
-func (c *Cache) repairPack(ctx context.Context, key string, chunks []*record.Chunk) (remainingDamage error) {
+func (c *Cache) repairPack(ctx context.Context, key string, chunks []*record.Chunk, readChunk func(*record.Chunk) []byte) (remainingDamage error) {
 	ctx, cancel := c.config.Runtime.WithTimeout(ctx, 10*transferTimeout)
 	defer cancel()
 	body, etag, err := c.readPackForRepair(ctx, key)
@@ -122,8 +130,7 @@ func (c *Cache) repairPack(ctx context.Context, key string, chunks []*record.Chu
 		if damage == nil {
 			continue
 		}
-		data, _ := c.items.Get(slab.Key(chunk.Hash))
-		encoded := chunker.AppendChunk(nil, data, &record.Chunk{})
+		encoded := chunker.AppendChunk(nil, readChunk(chunk), &record.Chunk{})
 		if _, err := chunker.DecodeChunk(encoded, chunk.Offset, chunk); err != nil {
 			remainingDamage = fmt.Errorf("%s: %w", key, damage)
 			continue

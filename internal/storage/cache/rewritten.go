@@ -1,8 +1,11 @@
 package cache
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"sitefs/internal/platform"
@@ -16,16 +19,19 @@ import (
 // if it is intact, since the journal's copy of the bytes is dropped afterwards.
 
 // maxRewrittenWait bounds how long that check delays the save, which must appear within 30 s. The check then goes on, and
-// reports damage for a repair from the cache, which has the save's bytes.
+// keeps the save's bytes in the journal to repair any damage.
 const maxRewrittenWait = 5 * time.Second
 
 // rewrittenSet has the rewritten chunks of one attempt to prepare a local content.
 type rewrittenSet struct {
 	cache  *Cache
+	local  *localContent
 	isUsed map[*record.Chunk]bool
 	// checked is nil if there is nothing to check. keys are those of the chunks that are checked.
 	checked platform.Event
 	keys    []slab.Key
+	// offsets has the offset in local of each checked chunk.
+	offsets map[*record.Chunk]int64
 
 	// These are guarded by cache.mu. isOverdue means that the save has stopped waiting for err.
 	hasEnded, isOverdue bool
@@ -40,13 +46,21 @@ type rewrittenCheck struct {
 }
 
 // startRewrittenCheck starts to check the rewritten chunks in the packs of bases, except those that an overdue check has.
-func (c *Cache) startRewrittenCheck(bases baseSet) {
+func (c *Cache) startRewrittenCheck(bases baseSet, manifest *record.Manifest) {
 	set := bases.rewritten
 	c.mu.Lock()
 	maps.DeleteFunc(set.isUsed, func(chunk *record.Chunk, _ bool) bool { return c.isCheckOverdue[slab.Key(chunk.Hash)] })
 	c.mu.Unlock()
 	for chunk := range set.isUsed {
 		set.keys = append(set.keys, slab.Key(chunk.Hash))
+	}
+	set.offsets = map[*record.Chunk]int64{}
+	offset := int64(0)
+	for _, chunk := range manifest.Chunks {
+		if set.isUsed[chunk] {
+			set.offsets[chunk] = offset
+		}
+		offset += chunk.Size
 	}
 	var checks []rewrittenCheck
 	for index, v := range bases.ordered {
@@ -79,6 +93,10 @@ func (s *rewrittenSet) runChecks(checks []rewrittenCheck) {
 	if s.checked.Set(); !isOverdue {
 		return
 	}
+	defer c.releaseLocal(s.local.id)
+	if err != nil {
+		err = s.repairChunks()
+	}
 	// Only a download tells damage from a relay's failure, and an error has cancelled the checks of the other bases.
 	for index := 0; err != nil && (usesRelay || len(checks) > 1) && index < len(checks); index++ {
 		_ = c.downloadCheckedRanges(c.lifetime, checks[index]) // It reports damage.
@@ -88,6 +106,30 @@ func (s *rewrittenSet) runChecks(checks []rewrittenCheck) {
 	for _, key := range s.keys {
 		delete(c.isCheckOverdue, key)
 	}
+}
+
+// repairChunks verifies the packs of the checked chunks, and repairs them from the journal. It retries until the store answers.
+func (s *rewrittenSet) repairChunks() error {
+	c, chunks := s.cache, slices.SortedFunc(maps.Keys(s.offsets), func(a, b *record.Chunk) int { return cmp.Compare(s.offsets[a], s.offsets[b]) })
+	readChunk := func(chunk *record.Chunk) []byte {
+		data := make([]byte, chunk.Size)
+		_ = c.readExtents(c.lifetime, s.local.extents.getRange(s.offsets[chunk], s.offsets[chunk]+chunk.Size), data) // repairPack verifies it.
+		return data
+	}
+	backoff := platform.Backoff{Minimum: time.Second, Maximum: 30 * time.Second}
+	for {
+		err := c.repairChunks(priority.AddWork(c.lifetime, priority.BackgroundBytes), chunks, readChunk)
+		if err == nil || IsStoredDamage(err) || errors.Is(err, objectstore.ErrArchived) || errors.Is(err, objectstore.ErrAccessDenied) || backoff.Sleep(c.lifetime, c.config.Runtime) != nil {
+			return err
+		}
+	}
+}
+
+// HasOverdueCheck reports whether a stored save names packs that are not known to be intact yet.
+func (c *Cache) HasOverdueCheck() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.isCheckOverdue) > 0
 }
 
 func (c *Cache) downloadCheckedRanges(ctx context.Context, check rewrittenCheck) error {
@@ -115,6 +157,7 @@ func (s *rewrittenSet) confirm(ctx context.Context) bool {
 	defer c.mu.Unlock()
 	if !s.hasEnded && !s.isOverdue {
 		s.isOverdue = true
+		s.local.referenceCount++
 		for _, key := range s.keys {
 			c.isCheckOverdue[key] = true
 		}

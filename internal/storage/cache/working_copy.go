@@ -234,7 +234,7 @@ func (w *WorkingCopy) moveToFile(ctx context.Context, sources ...*blob) error {
 	for _, part := range slices.Clone(w.extents) {
 		for done := int64(0); slices.Contains(sources, part.blob) && done < part.size; {
 			data := buffer[:min(int64(len(buffer)), part.size-done)]
-			if err := w.cache.readBlob(part.blob, data, part.sourceOffset+done); err != nil {
+			if err := w.cache.readBlobOrStoredForm(ctx, part.blob, data, part.sourceOffset+done); err != nil {
 				return err
 			}
 			moved, err := w.appendData(ctx, data, true)
