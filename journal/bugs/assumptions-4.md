@@ -7,3 +7,5 @@
 - **Cost:** One small write for each group of batches.
 - **Second fix:** The file is now synced after each group of batches. That is one more sync for each group, after it is visible, and before it on a pair; the time was not measured.
   A power loss during that sync still hides the loss of that one group. Test: `TestIndexPositionSurvivesAPowerLoss`.
+- **Third fix:** That sync now precedes the publication of the group, so no client has seen a group that the file lacks. Each change appears one sync later; the time was not measured.
+  Test: `TestIndexPositionIsDurableBeforeItsBatchesAreVisible`.

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 
 	"sitefs/internal/platform"
+	"sitefs/internal/storage/index"
+	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
 
@@ -28,6 +30,24 @@ func recordIndexPosition(disk platform.Disk, position uint64) {
 		_, _ = file.WriteAt(record.Encode(&record.Checkpoint{Position: position}), 0)
 		_ = errors.Join(file.Sync(), file.Close())
 	}
+}
+
+// openServedIndex opens an index that records the position of each group of batches before clients can see the group.
+func openServedIndex(c Config, store objectstore.Store) (*index.Index, error) {
+	replicate := c.Membership.ReplicateFeed
+	c.Membership.ReplicateFeed = func(position uint64, batches []*record.Batch, lastHash []byte) func() error {
+		waitForStandby := func() error { return nil }
+		if replicate != nil {
+			waitForStandby = replicate(position, batches, lastHash)
+		}
+		return func() error {
+			if len(batches) > 0 { // A snapshot is not durable yet.
+				recordIndexPosition(c.Cache.Disk, position)
+			}
+			return waitForStandby()
+		}
+	}
+	return openIndex(c, store)
 }
 
 // readIndexPosition returns 0 unless the file is intact.

@@ -164,7 +164,7 @@ func (s *Site) openStorage() (err error) {
 	if s.Cache, err = cache.Open(c.Cache); err != nil {
 		return fmt.Errorf("open cache: %w", err)
 	}
-	if s.Index, err = openIndex(c, s.Store); err != nil {
+	if s.Index, err = openServedIndex(c, s.Store); err != nil {
 		return err
 	}
 	s.plainObjects.Index = s.Index
@@ -304,7 +304,6 @@ func (r observedReplica) ApplyBatches(ctx context.Context, batches []*record.Bat
 	if err := r.Replica.ApplyBatches(ctx, batches, lastHash); err != nil {
 		return err
 	}
-	recordIndexPosition(r.site.config.Cache.Disk, r.Position())
 	r.site.repairer.ObserveBatches(batches)
 	if r.site.config.OnBatches != nil {
 		r.site.config.OnBatches(batches)
