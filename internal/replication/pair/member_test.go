@@ -2,6 +2,7 @@ package pair
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,6 +86,8 @@ type testMember struct {
 	isLinkStalled atomic.Bool
 	// receiveDelay precedes each message on the connection that the peer has made.
 	receiveDelay time.Duration
+	// linkErr, if set, is the error of each connection of the member that fails.
+	linkErr error
 }
 
 func newTestPair(t *testing.T) (a, b *testMember) {
@@ -140,16 +143,36 @@ func (m *testMember) start(t *testing.T) {
 			peer := m.peer.member.Load()
 			isCut := func() bool { return m.isPeerCut.Load() || m.peer.isPeerCut.Load() || m.peer.member.Load() != peer }
 			if peer == nil || isCut() {
-				return nil, net.ErrClosed
+				return nil, cmp.Or(m.linkErr, net.ErrClosed)
 			}
 			client, server := newPipe()
 			accepted.Go(func() { peer.Accept(t.Context(), stoppableConn{server, isCut, m.peer.receiveDelay, &m.isLinkStalled}) })
-			return client, nil
+			return failingConn{client, m.linkErr}, nil
 		},
 	})
 	require.NoError(t, err)
 	m.member.Store(member)
 	m.runUntilStopped(t, member.Run)
+}
+
+// failingConn replaces the errors of a pipe by err, unless that is nil.
+type failingConn struct {
+	pipe
+	err error
+}
+
+func (c failingConn) replaceError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return cmp.Or(c.err, err)
+}
+
+func (c failingConn) Send(messages [][]byte) error { return c.replaceError(c.pipe.Send(messages)) }
+
+func (c failingConn) Receive() ([]byte, error) {
+	message, err := c.pipe.Receive()
+	return message, c.replaceError(err)
 }
 
 // stoppableConn fails once its member has stopped.
