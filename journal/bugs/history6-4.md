@@ -8,6 +8,7 @@
 - **Cost:** Optional fields in the journal, and none in the bucket. Two unrelated versions of a name look related with a probability of 2^-40.
 - **Remains:** The draft is visible until the primary returns. A rollback that df049876 has accepted has no such record, and still gives way.
 - **Second fix:** The tombstone of a file that is deleted with its draft now lists that draft's series, so the published state does not bring the file back. It costs an optional field in the journal.
-  `TestPublishedDraftGivesWayToTheDeleteOfItsWriter` failed without it. A new file that never had a version leaves no tombstone, and still returns.
+  `TestPublishedDraftGivesWayToTheDeleteOfItsWriter` failed without it.
 - **Tests:** `TestPublishedDraftGivesWayToItsSuccessor`, `TestPublishedDraftGivesWayToTheRollbackOfAReclaimedHandle`, `pairs/split_replaces_completed_save_by_its_first_flush.py`, `pairs/split_undoes_locked_rollback.py`.
-- **Expected failure:** `pairs/split_revives_deleted_new_file.py`.
+- **Third fix:** A new file leaves no tombstone, so the member [records its delete](pairs7-1.md#second-fix-the-former-primary-deletes-the-journal), at the cost given there.
+  Tests: `TestPublishedNewFileGivesWayToTheDeleteOfItsWriter`, and `pairs/split_revives_deleted_new_file.py`, which failed before. A draft that is renamed or replaced during the split is not covered.

@@ -263,23 +263,24 @@ func (v *Volume) checkHotJournal(ctx context.Context, key namespace.Key) (isDone
 		if string(magic) != journalMagic {
 			return nil
 		}
-		return t.deleteOutdatedJournal(getJournalKey(key), current)
+		return t.deletePublishedDraft(getJournalKey(key), current, current.User, "deleted the rollback journal of an interrupted transaction, because its database has been saved elsewhere")
 	})
 	return isDone && err == nil
 }
 
-func (t *transaction) deleteOutdatedJournal(key namespace.Key, journal *record.Version) error {
-	v, path := t.volume, t.GetChildPath(key.DirectoryID, journal.Name)
-	file := v.findShownFile(key, journal)
+// deletePublishedDraft deletes version, which key shows, in the name of user, and logs message.
+func (t *transaction) deletePublishedDraft(key namespace.Key, version *record.Version, user, message string) error {
+	v, path := t.volume, t.GetChildPath(key.DirectoryID, version.Name)
+	file := v.findShownFile(key, version)
 	t.emit(Event{Kind: EventRemoved, Path: path, Node: file.getID()})
 	t.onCommit(func() {
 		if file != nil {
-			v.detachFile(file, journal)
+			v.detachFile(file, version)
 		}
-		v.config.Logger.Warn("deleted the rollback journal of an interrupted transaction, because its database has been saved elsewhere", "path", path)
+		v.config.Logger.Warn(message, "path", path)
 	})
-	if err := t.preserveArrival(key, replica.Node{Version: journal}, true); err != nil {
+	if err := t.preserveArrival(key, replica.Node{Version: version}, true); err != nil {
 		return err
 	}
-	return t.DeleteFile(key, t.NewAuthor(journal.User, [16]byte{}))
+	return t.DeleteFile(key, t.NewAuthor(user, [16]byte{}))
 }

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -33,7 +34,7 @@ func (v *Volume) CountReviews() (count int64) {
 
 // ExportClientRecords passes pages for MergeClientRecords to send.
 func (v *Volume) ExportClientRecords(send func(page []byte) error) error {
-	for _, table := range []byte{loadTable, pathTable, lockTable, lossTable} {
+	for _, table := range []byte{loadTable, pathTable, lockTable, lossTable, discardedDraftTable} {
 		for next := []byte{table}; next != nil; {
 			var page []byte
 			start := next
@@ -67,6 +68,9 @@ func (v *Volume) MergeClientRecords(ctx context.Context, page []byte) error {
 	if err != nil {
 		return err
 	}
+	if len(rows) > 0 && bytes.HasPrefix(rows[0].Key, []byte{discardedDraftTable}) {
+		defer v.DeletePublishedDrafts(ctx)
+	}
 	return v.updateDurably(ctx, func(t *transaction) (err error) {
 		for _, row := range rows {
 			if len(row.Key) < localKeyPrefixBytes {
@@ -79,6 +83,8 @@ func (v *Volume) MergeClientRecords(ctx context.Context, page []byte) error {
 				err = t.mergeLock(t.resolveLocalKey(row.Key), row.Value)
 			case pathTable:
 				err = putIfLater[record.PathDirectories](t, row.Key, row.Value)
+			case discardedDraftTable:
+				t.mergeDiscardedDraft(t.resolveLocalKey(row.Key), row.Value)
 			case lossTable:
 				err = putIfLater[record.BaseLoss](t, row.Key, row.Value)
 			}

@@ -333,6 +333,8 @@ func (t *transaction) removeFile(h *fileHandle) (needsSync bool, err error) {
 			return false, err
 		}
 		t.onCommit(func() { t.volume.rememberDelete(deleted) })
+	} else {
+		t.recordDiscardedDrafts(file, h.client)
 	}
 	t.emitLocal(h, &h.client, Event{Kind: EventRemoved, Path: h.getPath(t.View)})
 	if needsSync, err = t.detachNode(h.client, file, shown.Version); err != nil {

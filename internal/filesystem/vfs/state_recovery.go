@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/filesystem/statecodec"
-	"sitefs/internal/storage/journal"
 	"sitefs/internal/storage/cache"
+	"sitefs/internal/storage/journal"
 	"sitefs/internal/storage/record"
 )
 

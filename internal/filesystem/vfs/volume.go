@@ -130,6 +130,7 @@ type Volume struct {
 	// pendingUndoIDs holds the data IDs of those that undo a delete.
 	pendingUndoIDs  sync.Map
 	hotJournals     hotJournalTracker
+	discardedDrafts discardedDraftTracker
 	arrivals        *arrivalTable
 	counters        counters
 	prefetcher      *prefetch.Scheduler
@@ -174,6 +175,7 @@ func New(config Config) (*Volume, error) {
 		directories:      map[uint64]*node{},
 		branchTimers:     newTimerQueue[*branch](config.Runtime, openfile.IdleInterval),
 		hotJournals:      hotJournalTracker{checks: newTimerQueue[namespace.Key](config.Runtime, hotJournalCheckDelay)},
+		discardedDrafts:  discardedDraftTracker{checks: newTimerQueue[namespace.Key](config.Runtime, discardedDraftCheckDelay)},
 		arrivals:         newArrivalTable(config.Runtime),
 		prefetchRetries:  newTimerQueue[namespace.Key](config.Runtime, prefetchRetryInterval),
 	}
@@ -181,7 +183,7 @@ func New(config Config) (*Volume, error) {
 	v.lifetime, v.stopLifetime = config.Runtime.WithCancel(context.Background())
 	v.prefetcher = prefetch.NewScheduler(v.lifetime, config.Runtime, v.background, v.fetchHead)
 	v.missPrefetcher = prefetch.NewEngine(config.Runtime, prefetchSource{v}, config.Cache, config.Cache.Statistics().MaxCacheBytes)
-	for _, step := range []func() error{v.loadAliases, v.loadKeptDirectories, v.loadLocks, v.finishMerges, v.buildPathTable, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadHotJournals, v.loadOpenFiles, v.loadReviews, v.recordUncleanRestart} {
+	for _, step := range []func() error{v.loadAliases, v.loadKeptDirectories, v.loadLocks, v.finishMerges, v.buildPathTable, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadHotJournals, v.loadDiscardedDrafts, v.loadOpenFiles, v.loadReviews, v.recordUncleanRestart} {
 		if err := step(); err != nil {
 			v.stopLifetime()
 			return nil, fmt.Errorf("open volume: %w", err)
@@ -209,6 +211,7 @@ func (v *Volume) Run(ctx context.Context) error {
 		func(ctx context.Context) error { return v.directoryChecks.run(ctx, v.checkRemovedDirectory) },
 		func(ctx context.Context) error { return v.moveChecks.run(ctx, v.checkMovedDirectory) },
 		func(ctx context.Context) error { return v.hotJournals.checks.run(ctx, v.checkHotJournal) },
+		func(ctx context.Context) error { return v.discardedDrafts.checks.run(ctx, v.checkDiscardedDrafts) },
 		v.missPrefetcher.Run, v.scheduleAllDirectoryChecks,
 		v.markRunning, v.resumePrefetches, v.expireRecords, v.resendLoadRecords)
 	v.stopLifetime()

@@ -61,6 +61,12 @@ func (m *Membership) isPutHeld(header *record.EntryHeader) bool {
 	return isTransient && m.MayBeSuperseded != nil && m.MayBeSuperseded()
 }
 
+// hasSeenPeerChanges reports whether the index has what a peer that took over has stored.
+func (s *Site) hasSeenPeerChanges() bool {
+	mayBeSuperseded := s.config.Membership.MayBeSuperseded
+	return s.Feed.IsCurrent() && (mayBeSuperseded == nil || !mayBeSuperseded())
+}
+
 // IsInheritanceUnrecorded is that of the Membership, for the changes that are stored now.
 func (s *Site) IsInheritanceUnrecorded() bool {
 	storedThroughID, _ := s.Replica.GetChangeProgress()
@@ -91,6 +97,7 @@ func Drain(ctx context.Context, config Config, onDrained func(context.Context, *
 	ctx, stop := config.Runtime.WithCancel(ctx)
 	defer stop()
 	waitUntilDrained := func(ctx context.Context) (err error) {
+		s.Volume.DeletePublishedDrafts(ctx)
 		for err == nil && s.GetBacklog().PendingCount > 0 {
 			err = platform.Sleep(ctx, config.Runtime, readyCheckInterval)
 		}

@@ -212,7 +212,7 @@ func (s *Site) openSynchronization() {
 	}
 	c.Uploader.IsUndoPending = func(tombstone *record.Version) bool { return s.Volume.IsUndoPending(tombstone) }
 	c.Uploader.IsNameHeld = func(view *replica.View, key namespace.Key) bool {
-		return s.Volume.IsHotJournalUnchecked(view, key, s.Feed.IsCurrent)
+		return s.Volume.IsHotJournalUnchecked(view, key, s.Feed.IsCurrent) || s.Volume.AwaitsJournalDelete(view, key, s.hasSeenPeerChanges)
 	}
 	s.Uploader = uploader.New(c.Uploader)
 }

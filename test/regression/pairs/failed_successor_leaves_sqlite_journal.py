@@ -3,8 +3,6 @@
 
 The successor fails before the former primary stores the commit. --control begins the split before the transaction.
 """
-import time
-
 import sqlite_vfs
 from pairlib import IS_CONTROL, SMBError, check_equal, drain_gateway, isolate_primary, require, run_scenario, wait_until
 
@@ -35,12 +33,11 @@ def run_test(cluster):
     else:
         call_after_sync(2, lambda: isolate_primary(primary))
     writer.execute_sql(PATH, "UPDATE rooms SET level = 1 WHERE id <= 10")
-    primary.connect("ana").write_file("last.txt", b"last")
+    committed = primary.connect("ana").read_file(PATH)
     require(IS_CONTROL or wait_until(lambda: bob.exists(PATH + "-journal"), 60), "the successor publishes the journal")
     standby.kill()
     primary.restore_uplink()
-    require(wait_until(lambda: bob.exists("last.txt"), 90), "the former primary stores its saves")
-    time.sleep(5)
+    require(wait_until(lambda: bob.read_file(PATH) == committed, 90), "the former primary stores the commit")
     check_equal(sqlite_vfs.SMBVFS(bob).execute_sql(PATH, QUERY), [(10,)], "paris reads the 10 committed rows")
 
 
