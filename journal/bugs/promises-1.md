@@ -6,3 +6,6 @@
 - **promises-3:** A slow request is not to delay others. Requests with buffers over 64 KiB wait while stalled clients hold the budget, and a connection's later requests wait once its payload is at its limit.
 - **Fix:** None was tried. The error prevents a mixed file, and the waits prevent two primaries, a refused save and unbounded memory.
 - **Test:** `open_files/new_open_fails_older_read_handle.py` is an expected failure for promises-1. So are `object_store/save_waits_for_slow_store.py` for the full journal of promises-2, and `smb_protocol/slow_reads_delay_their_connection.py` for the connection's limit of promises-3. The failed standby and the stalled clients have no script.
+- **Failed attempt (promises-1):** A new read-only open left the older handle valid. The script passed, and the scenario "one client cache never holds two versions" failed. It was undone.
+- **Failed attempt (promises-3):** A READ that had waited 0.5 s no longer counted against its connection. The script and the tests of `smb` passed. It was undone because, by the code, one connection's slow reads
+  could then hold all 384 MiB of buffers, and every user's large writes would wait. A fix must reserve the buffer after the fetch.

@@ -3,3 +3,4 @@
 - **Found by:** a tester (a model).
 - **Cause:** `listPinnedVersions` applies to every client with a lease key and all sharing.
 - **Failed attempt:** applying it only to recognized Linux and macOS clients. `TestListingHasSizeOfVersionBehindSharedHandle` demands it for any client, since one that reuses the handle would read the old version cut to the new size.
+- **Test:** `open_files/shared_handle_keeps_listed_size.py`, an expected failure.

@@ -16,6 +16,9 @@ import (
 // maxComparedBytes bounds what is read of two versions to find whether one extends the other.
 const maxComparedBytes = 256 << 20
 
+// maxFetchedTailBytes bounds what is fetched of them, after their last common chunk.
+const maxFetchedTailBytes = 16 << 20
+
 // appendedData is guarded by node.mu.
 type appendedData struct {
 	// version is nil, or extends that of fileHandle.pinned. Its content is retained.
@@ -48,10 +51,10 @@ func (h *fileHandle) FollowAppends() {
 	}
 	defer contents.Release(previous.Content)
 	defer contents.Release(next.Content)
-	if !contents.IsCached(next.Content) {
+	isExtension, isKnown := h.checkExtension(previous, next)
+	if !isKnown {
 		return
 	}
-	isExtension := h.volume.hasDataPrefix(next, previous)
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	readsPrevious := func() bool { return !h.isClosed && h.branch == nil && h.getPinnedData() == previous }
@@ -68,6 +71,41 @@ func (h *fileHandle) FollowAppends() {
 	contents.Retain(next.Content)
 	contents.Release(h.appended.version.GetContent())
 	h.appended, h.joinedSaveID = appendedData{version: next}, baseID
+}
+
+// checkExtension reports whether next begins with the data of previous, which h reads, and whether that is known yet.
+func (h *fileHandle) checkExtension(previous, next *record.Version) (isExtension, isKnown bool) {
+	v, size := h.volume, namespace.DataSize(previous)
+	isNextCached, isPreviousCached := v.config.Cache.IsCached(next.Content), v.config.Cache.IsCached(previous.Content)
+	if isNextCached && v.hasDataPrefix(next, previous) {
+		return true, true
+	} else if !isNextCached && isPreviousCached { // An outage must leave the handle a whole version.
+		return false, false
+	}
+	h.node.mu.Lock()
+	isAtEnd := size > 0 && h.pass.lastEnd == size
+	h.node.mu.Unlock()
+	if !isAtEnd || !v.config.IsStoreReachable() { // Only the reader of a log waits for the store.
+		return false, isNextCached && !isAtEnd
+	}
+	isExtension, err := v.hasStoredDataPrefix(next, previous)
+	return isExtension, err == nil
+}
+
+// hasStoredDataPrefix is hasDataPrefix for versions of any size. It compares their manifests, and fetches the chunks that differ.
+func (v *Volume) hasStoredDataPrefix(version, prefix *record.Version) (bool, error) {
+	ctx, cancel := v.config.Runtime.WithTimeout(v.lifetime, graceFetchTimeout)
+	defer cancel()
+	start, err := v.config.Cache.CountCommonPrefixBytes(ctx, version.Content, prefix.Content)
+	length := max(namespace.DataSize(prefix)-start, 0)
+	if err != nil || length > maxFetchedTailBytes {
+		return false, err
+	}
+	tail, prefixTail := make([]byte, length), make([]byte, length)
+	if _, err = v.readVersion(ctx, version, "", tail, start); err == nil {
+		_, err = v.readVersion(ctx, prefix, "", prefixTail, start)
+	}
+	return err == nil && bytes.Equal(tail, prefixTail), err
 }
 
 // confirmExtension reports whether a restart or takeover would give h the version next. It needs node.mu, and releases

@@ -92,7 +92,7 @@ func (v *Volume) subscribe(key namespace.Key, isScanning bool) {
 	})
 }
 
-// mayFollowAppends reports whether a handle of the file at key may go on to a longer version, which must be cached for that.
+// mayFollowAppends reports whether a handle of the file at key may go on to a longer version.
 func (v *Volume) mayFollowAppends(key namespace.Key) bool {
 	return slices.ContainsFunc(v.listFiles(key), func(file *node) bool {
 		file.mu.Lock()

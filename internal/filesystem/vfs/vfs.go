@@ -219,7 +219,7 @@ type FileHandle interface {
 	LeaveCache()
 	// IsPinned reports whether the handle reads one version, as it does again once another client begins a new save.
 	IsPinned() bool
-	// FollowAppends lets a pinned handle read the file's current data, if that is cached and only extends its own.
+	// FollowAppends lets a pinned handle read the file's current data, if that only extends its own. It may wait for the network.
 	FollowAppends()
 	// IsOvertaken reports whether a save through another working copy has replaced the data that the handle reads.
 	IsOvertaken() bool
