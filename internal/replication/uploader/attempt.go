@@ -26,7 +26,18 @@ func getAttempt(attempted []*record.Change) *record.Intent {
 }
 
 func isDecided(attempted []*record.Change, entry *record.Entry) bool {
-	return entry.GetGeneration() > getAttempt(attempted).BaseGeneration
+	return entry.GetGeneration() > getAttempt(attempted).BaseGeneration || followsRestoredBucket(attempted, entry)
+}
+
+// followsRestoredBucket reports whether entry is a change that was made after those of attempted, and is not their base. Without a
+// later generation, it is in a restored backup, which has issued the generation of the attempt again.
+func followsRestoredBucket(attempted []*record.Change, entry *record.Entry) bool {
+	isLater := entry.GetVersion().GetSaveTime() > getLastVersion(attempted).SaveTime
+	if entry.GetGeneration() == 0 || !isLater || entry.Etag == getAttempt(attempted).ExpectedEtag {
+		return false
+	}
+	_, isRacing := replica.FindRace(attempted, entry)
+	return isRacing
 }
 
 // getCurrentAttempt returns the attempt of attempted, or the one that will follow it if its put has lost, or nil.

@@ -76,7 +76,11 @@ func (s *Site) finishRebuild(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if err := s.Volume.RecoverFlushedDrafts(); err != nil {
+	reports, _, err := s.Index.SelectReports(func(report *record.Report) bool { return report.Kind == record.Report_KIND_CUT_OFF_SAVE })
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(s.Volume.RepeatLostReports(reports), s.Volume.RecoverFlushedDrafts()); err != nil {
 		return err
 	}
 	if err := s.setState(rebuildKey, nil); err != nil {
