@@ -19,7 +19,11 @@
 ## After the exchange has ended
 
 - **Fix:** The device's rename of the other site's file fails for as long as its own conflict copy exists.
-- **Remains:** After 5 minutes it still reads the other file under that name.
 - **Test:** `temporary_names.txt`.
 
-`open_files/slow_program_reads_other_offices_temporary_file.py` is the expected failure for what remains.
+## A slow program
+
+- **Fix:** The exchange outlasts 5 minutes until the device lists the directory or uses the conflict name, which a program that waits by path does not (`findExchangedCopy`).
+- **Cost:** A device that opens a document with such a name only by path keeps getting its own copy, for up to 30 days.
+- **Remains:** After 5 minutes and a listing or a restart, it reads the other file under that name.
+- **Test:** `open_files/slow_program_reads_other_offices_temporary_file.py`, which failed without the fix.

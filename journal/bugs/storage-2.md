@@ -4,6 +4,10 @@
 - **Cause:** Archived content counted as an outage, and every denial as permanent. A permanent error lifted only the order, and not the waits of a replacement, a rename or a conflict copy.
 - **Fix:** `uploader/failure.go`. Damage and archived content are permanent. So is a denied read, if the volume object is readable twice meanwhile. Denied puts are an outage. A failed save is superseded when a replacement is behind it, and no save waits for a failed prerequisite. The tombstone of a rename still waits, so the file keeps its old name at other sites.
 - **Test:** `TestUnreadableBaseBlocksNoOtherSave` and `TestRefusedCredentialsKeepTheOrderOfChanges`.
-- **Cost:** If the old name of such a renamed file is saved again, other sites have the file only in history until its content is readable.
 
-`uploads/renamed_file_with_unreadable_base_has_no_name.py` is the expected failure for what remains.
+## The old name is saved again
+
+- **Cause:** That save dropped the wait for the rename's destination, so other sites had the file only in history.
+- **Fix:** The stored version first gets a conflict copy, which needs only its manifest (`replica/blocked_rename.go`).
+- **Cost:** That copy is needless once the rename is stored. If the manifest is unreadable too, the file is only in history until then.
+- **Test:** `uploads/renamed_file_with_unreadable_base_has_no_name.py`, which failed without the fix.

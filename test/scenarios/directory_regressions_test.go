@@ -11,6 +11,7 @@ import (
 
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/storage/objectstore"
 )
 
 // Scripts in test/regression also run the tests in this file, with their control cases.
@@ -99,4 +100,65 @@ func TestRaceOfADirectoryThatIsMadeAheadOfItsRemovalIsReported(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSlowProgramReadsItsOwnTemporaryFile(t *testing.T) {
+	delay := "6m"
+	if isControlCase() {
+		delay = "1m"
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		c.runScript("A write data.tmp own; wait 1s; B write data.tmp other; wait " + delay)
+		user := c.gateways[0].getClient("user")
+		require.NoError(t, user.withHandle("data.tmp", vfs.OpenOptions{FollowsOwnTemporaryFile: true}, &vfs.DataOptions{}, func(handle vfs.Handle) error {
+			data, err := user.readAll(handle)
+			require.Equal(t, "own", string(data))
+			return err
+		}))
+	})
+}
+
+func TestRenamedFileWithAnUnreadableBaseKeepsAName(t *testing.T) {
+	refusePackReads := func(c *cluster) {
+		c.gateways[1].restartWithRefusals(func(key string, isPut bool) error {
+			if isPut || !strings.Contains(key, "packs/") {
+				return nil
+			}
+			return objectstore.ErrArchived
+		})
+	}
+	runRegressionScript(t, refusePackReads, `repeat 1 A write f base*3000000; sync; wait 1m; B write f:tag red; wait 3s
+		repeat 1 B rename f old; B write $trigger v2; A await $trigger v2; wait 30s
+		A count => 2`, "f", "g")
+}
+
+func TestChangeOfAnEarlyOutcomeDelaysNoOtherFile(t *testing.T) {
+	name := "other"
+	if isControlCase() {
+		name = "d/other"
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, true)
+		c.runScript("A mkdir d; share f v1; wait 1s")
+		c.storeWithoutOutcome("write f v2")
+		c.runScript("B read f => v2; B write f v3; B.colleague write " + name + " v1; wait 4s")
+		if c.gateways[1].site.Uploader.Statistics().PutCount == 0 {
+			t.Errorf("the put of %s has not begun, expected one put", name)
+		}
+	})
+}
+
+// The large save has no attempt, as in an upload that has not sent its last pack.
+func TestDirectoryWithOtherRightsDoesNotWaitForAnUnsentReplacement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		allowPacks := refusePackPuts(c)
+		c.runScript("B mkdir p; B write p/scan v1; sync; B partition; B crash; B wait-ready; B write p/scan scan*3000000; B delete-tree p")
+		c.runScript("B mkdir p restricted; B.colleague write p/f b; B heal; wait 30s; A read p/f => b; A list p => f")
+		require.NotZero(t, c.gateways[1].site.Replica.Statistics().PendingCount, "the history of p/scan is pending")
+		c.runScript("B crash")
+		allowPacks()
+		c.runScript("tree => p/f=b")
+	})
 }

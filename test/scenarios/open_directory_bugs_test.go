@@ -3,12 +3,6 @@ package scenarios
 import (
 	"strings"
 	"testing"
-	"testing/synctest"
-
-	"github.com/stretchr/testify/require"
-
-	"sitefs/internal/filesystem/vfs"
-	"sitefs/internal/storage/objectstore"
 )
 
 // The tests in this file are expected failures about directories and order, like those of open_bugs_test.go.
@@ -37,23 +31,6 @@ func TestPackageSaveThatDeletesFirstAppearsWhole(t *testing.T) {
 		"A delete-tree p.pkg; A rename new p.pkg", "A rename p.pkg old; A rename new p.pkg; A delete-tree old")
 }
 
-func TestSlowProgramReadsItsOwnTemporaryFile(t *testing.T) {
-	delay := "6m"
-	if selectOpenBugCase(t) {
-		delay = "1m"
-	}
-	synctest.Test(t, func(t *testing.T) {
-		c := startCluster(t, false)
-		c.runScript("A write data.tmp own; wait 1s; B write data.tmp other; wait " + delay)
-		user := c.gateways[0].getClient("user")
-		require.NoError(t, user.withHandle("data.tmp", vfs.OpenOptions{FollowsOwnTemporaryFile: true}, &vfs.DataOptions{}, func(handle vfs.Handle) error {
-			data, err := user.readAll(handle)
-			require.Equal(t, "own", string(data))
-			return err
-		}))
-	})
-}
-
 func TestRenameInBulkAppearsAfterAnEarlierRenameThatLosesARace(t *testing.T) {
 	runOpenScript(t, func(c *cluster) { c.gateways[1].refusePuts("first", "first (conflict B)") },
 		`repeat 1 share a v1; share b v2; B wait-ready; B partition; B crash; B wait-ready
@@ -62,50 +39,6 @@ func TestRenameInBulkAppearsAfterAnEarlierRenameThatLosesARace(t *testing.T) {
 		repeat $trigger B write h$i v1
 		repeat 1 wait 30s; B reconnect; wait 5s; A write first other; wait 1m
 		C exists second => false`, "20", "1")
-}
-
-func TestRenamedFileWithAnUnreadableBaseKeepsAName(t *testing.T) {
-	refusePackReads := func(c *cluster) {
-		c.gateways[1].restartWithRefusals(func(key string, isPut bool) error {
-			if isPut || !strings.Contains(key, "packs/") {
-				return nil
-			}
-			return objectstore.ErrArchived
-		})
-	}
-	runOpenScript(t, refusePackReads, `repeat 1 A write f base*3000000; sync; wait 1m; B write f:tag red; wait 3s
-		repeat 1 B rename f old; B write $trigger v2; A await $trigger v2; wait 30s
-		A count => 2`, "f", "g")
-}
-
-func TestChangeOfAnEarlyOutcomeDelaysNoOtherFile(t *testing.T) {
-	name := "other"
-	if selectOpenBugCase(t) {
-		name = "d/other"
-	}
-	synctest.Test(t, func(t *testing.T) {
-		c := startCluster(t, true)
-		c.runScript("A mkdir d; share f v1; wait 1s")
-		c.storeWithoutOutcome("write f v2")
-		c.runScript("B read f => v2; B write f v3; B.colleague write " + name + " v1; wait 4s")
-		if c.gateways[1].site.Uploader.Statistics().PutCount == 0 {
-			t.Errorf("the put of %s has not begun, expected one put", name)
-		}
-	})
-}
-
-func TestDirectoryWithOtherRightsDoesNotWaitForTheHistoryOfAReplacedFile(t *testing.T) {
-	refusePacks := func(c *cluster) {
-		c.gateways[1].restartWithRefusals(func(key string, isPut bool) error {
-			if isPut && strings.Contains(key, "packs/") {
-				return errLinkDown
-			}
-			return nil
-		})
-	}
-	runOpenScript(t, refusePacks, `repeat 1 B mkdir p; B write p/scan v1; sync; B write p/scan scan*3000000; B delete-tree p
-		repeat 1 B mkdir $trigger; B.colleague write p/f b; wait 30s
-		A read p/f => b`, "p restricted", "p")
 }
 
 func TestTemporaryFileThatIsRenamedBeforeItsRaceArrivesGetsNoCopy(t *testing.T) {
@@ -120,4 +53,18 @@ func TestThousandsOfRenumberedFilesAppearWithin30Seconds(t *testing.T) {
 		fileCount = 100
 	}
 	checkRenumberingFreshness(t, fileCount)
+}
+
+func TestDirectoryWithOtherRightsDoesNotWaitForTheHistoryOfAReplacedFile(t *testing.T) {
+	refusePacks := func(c *cluster) {
+		c.gateways[1].restartWithRefusals(func(key string, isPut bool) error {
+			if isPut && strings.Contains(key, "packs/") {
+				return errLinkDown
+			}
+			return nil
+		})
+	}
+	runOpenScript(t, refusePacks, `repeat 1 B mkdir p; B write p/scan v1; sync; B write p/scan scan*3000000; B delete-tree p
+		repeat 1 B mkdir $trigger; B.colleague write p/f b; wait 30s
+		A read p/f => b`, "p restricted", "p")
 }

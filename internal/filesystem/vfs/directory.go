@@ -244,7 +244,7 @@ func (h *directoryHandle) List(afterName string, limit int) (children []Info, er
 		}
 		children, err = h.volume.listChildren(view, h.client, id, afterName, limit)
 		for index := 0; index < len(children) && err == nil; index++ {
-			err = cmp.Or(h.volume.addDerivedInfo(view, id, &children[index]), h.volume.exchangeListedName(view, h.client, id, &children[index]))
+			err = cmp.Or(h.volume.addDerivedInfo(view, id, &children[index]), h.volume.exchangeListedName(view, h.client, id, &children[index], true))
 		}
 		if err != nil {
 			return err

@@ -35,7 +35,7 @@ func (v *Volume) Stat(client Client, path string) (info Info, err error) {
 		}
 		err = cmp.Or(v.addDerivedInfo(view, target.key.DirectoryID, &info), v.describeFallback(view, target.key.DirectoryID, &info))
 		if err == nil && (target.key != requestedKey || info.IsDirectory && path != "") {
-			err = v.exchangeListedName(view, client, target.key.DirectoryID, &info)
+			err = v.exchangeListedName(view, client, target.key.DirectoryID, &info, false)
 		}
 		return err
 	})

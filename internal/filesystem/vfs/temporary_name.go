@@ -3,6 +3,7 @@ package vfs
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"sitefs/internal/filesystem/namespace"
@@ -12,14 +13,42 @@ import (
 
 // Two sites can create separate files under one temporary name, and the earlier becomes a conflict copy. Its program
 // finds it by name, and would rename the other site's file into its document. So for the device that wrote the copy, the
-// two names are exchanged in opens and listings, until the copy is renamed or deleted or savestep.AbandonTimeout passes.
+// two names are exchanged in opens and listings, until the copy is renamed or deleted. A program that waits by path looks at
+// neither the directory nor the conflict name. Once the device has, or the gateway has restarted, or the other file is gone, the
+// exchange ends at savestep.AbandonTimeout.
 
 // maxTemporaryCopyCount bounds the search for the conflict copy of a temporary file.
 const maxTemporaryCopyCount = 64
 
+// inspectedCopies holds the save IDs of the conflict copies of temporary files whose devices have listed or opened their conflict names.
+type inspectedCopies struct {
+	// startTime is when the set was empty, in Unix nanoseconds.
+	startTime int64
+	saveIDs   sync.Map
+}
+
+// findExchangedCopy is findOwnTemporaryCopy for as long as the exchange lasts. isInspected is set for a listing, or a use of the conflict name.
+func (v *Volume) findExchangedCopy(view *replica.View, client Client, temporary child, isInspected bool) (*child, error) {
+	maxAge := savestep.AbandonTimeout
+	if namespace.IsLive(temporary.shown.Version) { // A free name is for the device's next file.
+		maxAge = min(recordLifetime, max(maxAge, v.getAge(v.inspectedCopies.startTime)))
+	}
+	copied, err := v.findOwnTemporaryCopy(view, client, temporary, maxAge)
+	if copied == nil {
+		return nil, err
+	}
+	if isInspected {
+		v.inspectedCopies.saveIDs.Store(copied.shown.Version.SaveId, true)
+	}
+	if _, wasInspected := v.inspectedCopies.saveIDs.Load(copied.shown.Version.SaveId); wasInspected {
+		return v.findOwnTemporaryCopy(view, client, temporary, savestep.AbandonTimeout)
+	}
+	return copied, nil
+}
+
 // resolveExchangedName returns the file that client gets under the name of target.
 func (v *Volume) resolveExchangedName(view *replica.View, client Client, target child) (child, error) {
-	exchanged, err := v.findExchangedName(view, client, target)
+	exchanged, err := v.findExchangedName(view, client, target, false)
 	if err != nil || !exchanged.shown.IsLive() {
 		return target, err
 	}
@@ -27,7 +56,7 @@ func (v *Volume) resolveExchangedName(view *replica.View, client Client, target 
 }
 
 // exchangeListedName gives info, an entry of directoryID, the ListedName under which client opens it.
-func (v *Volume) exchangeListedName(view *replica.View, client Client, directoryID uint64, info *Info) error {
+func (v *Volume) exchangeListedName(view *replica.View, client Client, directoryID uint64, info *Info, isListing bool) error {
 	if info.IsDirectory {
 		return v.setListedDirectoryName(view, client, directoryID, info)
 	}
@@ -38,7 +67,7 @@ func (v *Volume) exchangeListedName(view *replica.View, client Client, directory
 	if err != nil {
 		return err
 	}
-	exchanged, err := v.findExchangedName(view, client, listed)
+	exchanged, err := v.findExchangedName(view, client, listed, isListing)
 	if err == nil && exchanged.key != listed.key {
 		info.ListedName, err = v.getListedName(view, directoryID, exchanged.name)
 	}
@@ -53,7 +82,7 @@ func trimConflictSuffix(name string) (original string, isConflictName bool) {
 }
 
 // findExchangedName returns the name that is exchanged with target for client, which may have a tombstone, or else target.
-func (v *Volume) findExchangedName(view *replica.View, client Client, target child) (_ child, err error) {
+func (v *Volume) findExchangedName(view *replica.View, client Client, target child, isListing bool) (_ child, err error) {
 	temporary := target
 	if original, isConflictName := trimConflictSuffix(target.storedName); isConflictName {
 		if !namespace.IsSharedTemporary(original) {
@@ -63,7 +92,7 @@ func (v *Volume) findExchangedName(view *replica.View, client Client, target chi
 			return target, err
 		}
 	}
-	switch copied, err := v.findOwnTemporaryCopy(view, client, temporary, savestep.AbandonTimeout); {
+	switch copied, err := v.findExchangedCopy(view, client, temporary, isListing || target.key != temporary.key); {
 	case copied == nil:
 		return target, err
 	case target.key == temporary.key:

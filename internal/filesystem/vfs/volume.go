@@ -81,8 +81,9 @@ type Volume struct {
 	background   *platform.Group
 
 	// aliases, like the location of nodes, change only in transaction effects, so any view may read them.
-	aliases        map[namespace.Key]*record.DirectoryAlias
-	oldPathLookups oldPathLookups
+	aliases         map[namespace.Key]*record.DirectoryAlias
+	oldPathLookups  oldPathLookups
+	inspectedCopies inspectedCopies
 	// keptDirectoryIDs changes like aliases. It holds the directories for which isKeptAfterSwap holds.
 	keptDirectoryIDs map[uint64]bool
 	// restoredTreeIDs holds the IDs of the directories whose files are restored, while their subdirectories wait.
@@ -179,6 +180,7 @@ func New(config Config) (*Volume, error) {
 		arrivals:         newArrivalTable(config.Runtime),
 		prefetchRetries:  newTimerQueue[namespace.Key](config.Runtime, prefetchRetryInterval),
 	}
+	v.inspectedCopies.startTime = v.now().UnixNano()
 	v.lastReaderID.Store(uint64(v.now().UnixNano()))
 	v.lifetime, v.stopLifetime = config.Runtime.WithCancel(context.Background())
 	v.prefetcher = prefetch.NewScheduler(v.lifetime, config.Runtime, v.background, v.fetchHead)

@@ -77,9 +77,13 @@ func (t *Transaction) markReplacement(key namespace.Key, saveID uint64) {
 // stageConflictCopy returns the name of the conflict copy of version, which loses its name to winner, and the
 // ID of the change that stores it or 0 if it is stored already.
 func (t *Transaction) stageConflictCopy(directoryID uint64, version, winner *record.Version) (string, uint64, error) {
-	copied := t.newConflictVersion(version, version.Name, platform.NewID(t.replica.config.Runtime))
 	// A tombstone in a queue could be waiting for the very change that would wait for the copy.
-	canJoin := func(queue []*record.Change) bool { return !slices.ContainsFunc(queue, isTombstone) }
+	return t.stageJoiningCopy(directoryID, version, winner, func(queue []*record.Change) bool { return !slices.ContainsFunc(queue, isTombstone) })
+}
+
+// stageJoiningCopy is stageConflictCopy that uses a name with pending changes only if canJoin accepts them.
+func (t *Transaction) stageJoiningCopy(directoryID uint64, version, winner *record.Version, canJoin func([]*record.Change) bool) (string, uint64, error) {
+	copied := t.newConflictVersion(version, version.Name, platform.NewID(t.replica.config.Runtime))
 	target, err := t.findConflictName(directoryID, copied, nil, canJoin)
 	if err != nil || target.covers(copied) {
 		return target.name, getLastID(target.queue), err

@@ -128,29 +128,34 @@ func (r *Replica) hasPendingChange(preview namespace.Preview) bool {
 	return false
 }
 
-// awaitsEarlyOutcome reports whether a pending change in directoryID may build on an early outcome. A put can carry others of its
-// directory, and a file that has been moved to another directory can be anywhere by now.
-func (r *Replica) awaitsEarlyOutcome(directoryID uint64) bool {
+// awaitsEarlyOutcome reports whether a put of target may build on an early outcome. A file that has been moved to another directory
+// can be anywhere by now.
+func (r *Replica) awaitsEarlyOutcome(target namespace.Key) bool {
+	var changedKeys []namespace.Key
 	for key := range r.early.Entries {
-		for _, change := range slices.Concat(r.pending.queues.get(key), r.pending.superseded.get(key)) {
-			if movedTo := change.GetFile().Version.MovedTo; key.DirectoryID == directoryID || movedTo != nil && movedTo.DirectoryId != key.DirectoryID {
+		changes := r.pending.listChangesOf(key)
+		for _, change := range changes {
+			if movedTo := change.GetFile().Version.MovedTo; movedTo != nil && movedTo.DirectoryId != key.DirectoryID {
 				return true
 			}
 		}
+		if len(changes) > 0 && key.DirectoryID == target.DirectoryID {
+			changedKeys = append(changedKeys, key)
+		}
 	}
-	return false
+	return len(changedKeys) > 0 && r.pending.mayShareAPut(target, changedKeys)
 }
 
-// WaitForEarlyOutcomes returns once awaitsEarlyOutcome is false for directoryID, which is 0 for a feed record. The uploader calls
+// WaitForEarlyOutcomes returns once awaitsEarlyOutcome is false for target, which is zero for a feed record. The uploader calls
 // it before each request, since the apply function has to see a version before its successors, renames and changes of metadata.
-func (r *Replica) WaitForEarlyOutcomes(ctx context.Context, directoryID uint64) error {
+func (r *Replica) WaitForEarlyOutcomes(ctx context.Context, target namespace.Key) error {
 	if !r.earlyStore.hasShown.Load() {
 		return nil
 	}
 	return r.earlyStore.changed.WaitUntil(ctx, func() bool {
 		r.mu.RLock()
 		defer r.mu.RUnlock()
-		return !r.awaitsEarlyOutcome(directoryID)
+		return !r.awaitsEarlyOutcome(target)
 	})
 }
 

@@ -88,21 +88,20 @@ func (u *upload) hasFailed(r *replica.Reconciliation, change *record.Change) boo
 
 // bypassFailedPrerequisite removes the first failed prerequisite of queue if a save waits for it, and reports whether
 // it did. The content of the prerequisite stays in the journal. A removal by itself goes on waiting, and counts as failed.
-func (u *upload) bypassFailedPrerequisite(r *replica.Reconciliation, queue []*record.Change) bool {
+func (u *upload) bypassFailedPrerequisite(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) (isBypassed bool, err error) {
 	for index, change := range queue {
 		for _, id := range change.PrerequisiteIds {
 			if !u.hasFailed(r, r.GetChange(id)) {
 				continue
 			}
 			if slices.ContainsFunc(queue[index:], isSave) {
-				r.RemovePrerequisite(change, id)
-				return true
+				return true, r.ReplacePrerequisiteWithCopy(change, id, entry)
 			}
 			if u.scheduler.markFailed(u.task.key, getVersion(change).SaveId) {
 				u.scheduler.wakeDependents(queue)
 			}
-			return false
+			return false, nil
 		}
 	}
-	return false
+	return false, nil
 }

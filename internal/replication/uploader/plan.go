@@ -102,8 +102,8 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 		u.scheduler.wakeAfter(u.task.job, temporaryTimerResolution)
 		return nil, nil
 	}
-	if u.bypassFailedPrerequisite(r, queue) {
-		return replan, nil
+	if isBypassed, err := u.bypassFailedPrerequisite(r, queue, entry); isBypassed {
+		return replan, err
 	}
 	if u.awaitDestinationOnly(r, queue, entry) || u.skipIntermediateName(r, queue, entry) {
 		return nil, nil

@@ -201,7 +201,7 @@ func (u *upload) runSteps(next *plannedStep) {
 		u.failedSaveID = 0
 		err := next.err
 		if err == nil {
-			err = u.config.Replica.WaitForEarlyOutcomes(next.ctx, u.task.key.DirectoryID)
+			err = u.config.Replica.WaitForEarlyOutcomes(next.ctx, u.task.key)
 		}
 		if err == nil {
 			err = next.run(next.ctx)

@@ -24,7 +24,7 @@ func TestScenariosFailWithoutTheRulesOfEarlyOutcomesAndGroups(t *testing.T) {
 		testName string
 		edit
 	}{
-		{"TestChangeOfAnEarlyOutcomeWaitsForTheFeed", edit{earlyOutcomes, "return !r.awaitsEarlyOutcome(directoryID)", "return true"}},
+		{"TestChangeOfAnEarlyOutcomeWaitsForTheFeed", edit{earlyOutcomes, "return !r.awaitsEarlyOutcome(target)", "return true"}},
 		{"TestEarlyOutcomeNeedsItsIntentAndItsPredecessors", edit{earlyOutcomes, "slices.ContainsFunc(outcome.Version.Predecessors, isUndecided)", "isUndecided == nil"}},
 		{"TestEarlyOutcomeKeepsItsDirectory", edit{"replication/replica/overlay.go", "occupiedIDs[outcome.DirectoryId] = true", "_ = outcome"}},
 		{"TestSlowStoreKeepsTheOrderAfterALostRace", edit{"replication/feed/embedded_chains.go", "condition.Name == name", "false"}},
