@@ -7,3 +7,4 @@
 - **Cost:** None measured.
 - **Remains:** If another program has taken the reserve's space too, or the logs need more, the gateway starts once the disk has space.
 - **Test:** `damage/gateway_does_not_start_on_full_disk.py`, which failed without the fix.
+- **Expected failure:** `damage/gateway_does_not_start_without_reserve.py`.

@@ -10,3 +10,5 @@
 - **Remains:** A standby that is itself paused for under 5 s at that moment starts its count again. A link that rejects connections in both directions looks like two ended processes.
 - **Second fix:** A candidate that is paused during a claim without its peer now distrusts its copy too, and takes over 10 s later ([outages2-2](outages2-2.md)). `TestDecideAction` has the case; it was not shown on real processes.
 - **Second failed attempt:** Ending the exemption for refused connections. Clients would then wait up to 4.5 s whenever a standby's process ends in an outage, and two cases of `TestDecideAction` forbid that. The rejecting link remains.
+- **Third failed attempt:** Letting the standby distrust its copy after 2 s also if its peer refuses connections. The primary does not wait in that case, so the standby still served after an outage of 2.25 s, and `TestDecideAction` failed.
+- **Expected failure:** `pairs/rejecting_link_hides_saves.py`.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -339,5 +340,34 @@ func TestStartVerifiesTheCacheOnlyIfItWasNotSynced(t *testing.T) {
 		}
 		site.maintain()
 		assertAtMost(t, "reads of a synced cache", int64(countReadsAtStart()), 0)
+	}
+}
+
+func TestContentIsCachedAgainAfterTheLossOfItsFiles(t *testing.T) {
+	for _, damage := range []string{"remove", "truncate", "zero"} {
+		for _, size := range []int{1500, 100_000} {
+			site, data := newTestSite(t, newTestStore(), Config{}), makeData(1, size)
+			stored := site.publish(data)
+			requireNoError(t, site.items.Close())
+			for _, name := range slices.DeleteFunc(site.disk.FileNames(), func(name string) bool { return !strings.HasPrefix(name, "cache/") }) {
+				file, err := site.disk.Open(name)
+				requireNoError(t, err)
+				fileBytes, _ := file.Size()
+				requireNoError(t, file.Truncate(0))
+				if damage == "zero" {
+					requireNoError(t, file.Truncate(fileBytes))
+				}
+				if requireNoError(t, file.Sync()); damage == "remove" {
+					requireNoError(t, errors.Join(site.disk.Remove(name), site.disk.SyncDirectory("cache")))
+				}
+			}
+			site = site.restart()
+			_, err := site.ReadAt(t.Context(), stored, make([]byte, 1), 0)
+			requireNoError(t, errors.Join(err, site.Fetch(t.Context(), stored)))
+			site.maintain()
+			site = site.restart()
+			site.store.isUnreachable.Store(true)
+			site.assertContent(stored, data)
+		}
 	}
 }

@@ -117,6 +117,7 @@ func Open(config Config) (*Store, error) {
 	if isSynced := len(value) > binary.Size(s.state); !isSynced {
 		s.inheritUnsyncedFiles()
 	}
+	err = errors.Join(err, s.dropMissingFiles())
 	s.publishSizes() // Open avoids writing to the index, where a write can wait for compactions.
 	return s, err
 }
@@ -159,6 +160,7 @@ func (s *Store) readItem(key Key, getBuffer func(size int64) []byte, offset int6
 			return buffer, true
 		}
 		if s.dropUnreadable(key, found, err) {
+			s.dropAdjacentDamage(found)
 			return nil, false
 		}
 	}

@@ -65,9 +65,10 @@ func (s *Store) verifyTail(fileID uint64) {
 	members, _ := s.listMembers(fileID, nil) // A failing index is reported by Sync.
 	var verifiedBytes int64
 	for _, item := range slices.Backward(members) {
-		if err := s.files.Read(fileID, item.checksums, item.offset, make([]byte, item.checksums.Size), 0); err != nil {
-			s.dropUnreadable(item.key, item.location, err)
-		} else if verifiedBytes += item.checksums.Size; verifiedBytes > maxVerifiedBytes {
+		if s.dropIfUnreadable(item) {
+			continue
+		}
+		if verifiedBytes += item.checksums.Size; verifiedBytes > maxVerifiedBytes {
 			return
 		}
 	}
