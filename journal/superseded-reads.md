@@ -10,3 +10,5 @@ Linux and macOS send the reads of later opens through the same handle, and a rea
 - **Remains:** A reader that seeks, sends its reads out of order, or had read the whole file, still sees a save in place, as on any file server. So does any reader if the save writes the header last, or if the gateway restarts between the save and the reader's next lock.
   `open_files/locking_reader_that_seeks_mixes_save_in_place.py` is the expected failure.
 - **Tests:** `TestSequentialReadHasOneVersion`, whose seeds fail without the call in `beginChange`, and three more in `smb/files/read_pass_test.go`.
+- **A bug of the first build:** A handle with a lease went on reading the earlier version after its client cache had read the save, which would mix them in that cache. It fails again:
+  `TestSupersededReadFailsOnceItsLeasedCacheHasNewerVersion` failed before that.

@@ -22,6 +22,9 @@ func (h *fileHandle) advanceCache() {
 	h.hasAdvancedCache = true
 	version := h.getSnapshot().version
 	for _, other := range h.node.handles {
+		if h.sharesCacheWith(other) && !other.pass.isShared() {
+			other.releaseSupersededRead()
+		}
 		switch {
 		case other == h && h.branch == nil:
 			return

@@ -36,6 +36,9 @@ type supersededRead struct {
 	hasRestarted bool
 }
 
+// isShared reports whether the client sends the reads of several programs through the handle.
+func (p *readPass) isShared() bool { return p.isUnleased || p.isInherited }
+
 func (h *fileHandle) tracksReadPass() bool {
 	return h.isDataStream() && !h.hasWritten && !h.followsAllWrites && (!h.canWrite || h.pass.isInherited)
 }
@@ -152,7 +155,6 @@ func (h *fileHandle) releaseLockedUpdate() {
 func (h *fileHandle) selectSupersededVersion(offset int64) (*record.Version, error) {
 	h.releaseFinishedUpdate()
 	p, old := &h.pass, h.pass.superseded
-	isShared := p.isUnleased || p.isInherited
 	switch {
 	case old == nil:
 		if h.isInvalidated && p.isUnleased && h.branch == nil && offset > 0 && offset == p.lastEnd {
@@ -160,7 +162,7 @@ func (h *fileHandle) selectSupersededVersion(offset int64) (*record.Version, err
 		}
 	case offset == old.nextOffset && !old.hasRestarted:
 		return old.version, nil
-	case !old.wasEmptied || !isShared || h.branch == nil || offset == old.nextOffset && old.nextOffset >= namespace.DataSize(old.version):
+	case !old.wasEmptied || !p.isShared() || h.branch == nil || offset == old.nextOffset && old.nextOffset >= namespace.DataSize(old.version):
 		h.releaseSupersededRead()
 	case offset == 0:
 		old.hasRestarted = true
@@ -174,7 +176,8 @@ func (h *fileHandle) selectSupersededVersion(offset int64) (*record.Version, err
 func (h *fileHandle) readSupersededVersion(ctx context.Context, buffer []byte, offset int64) (count int, isAnswered bool, err error) {
 	file, contents := h.node, h.volume.config.Cache
 	file.mu.Lock()
-	if h.isClosed || h.pass.superseded == nil && !h.isInvalidated || ctx.Value(internalReadKey{}) != nil {
+	mayContinue := h.pass.superseded != nil && !h.isInvalidated || h.isInvalidated && h.pass.isUnleased
+	if h.isClosed || !mayContinue || ctx.Value(internalReadKey{}) != nil {
 		file.mu.Unlock()
 		return 0, false, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -141,4 +142,17 @@ func TestRecordReaderSeesUpdateOfItsNextRecord(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSupersededReadFailsOnceItsLeasedCacheHasNewerVersion(t *testing.T) {
+	runOneSite(t, func(t *testing.T, alice, bob *testClient) {
+		bob.save("plan.dwg", "1111")
+		reader := alice.open("plan.dwg", forReading.withLease(1))
+		reader.readAt(0, 2)
+		go func() { alice.acknowledgeBreak(1, alice.receiveBreak(time.Second)) }()
+		bob.save("plan.dwg", "2222")
+		alice.open("plan.dwg", forReading.withLease(1)).requireRead("2222")
+		_, status := reader.tryReadAt(2, 2)
+		require.Equal(t, wire.StatusFileInvalid, status)
+	})
 }
