@@ -78,7 +78,7 @@ func (c *Cache) readBlobOrStoredForm(ctx context.Context, b *blob, buffer []byte
 		block := buffer[:min(int64(len(buffer)), blockfile.BlockBytes-offset%blockfile.BlockBytes)]
 		err := c.readBlob(b, block, offset)
 		if errors.Is(err, ErrDamaged) {
-			isComplete := false
+			var isComplete bool
 			if isComplete, err = reader.readStoredRanges(block, offset); err == nil && !isComplete {
 				err = b.getState().checksums.Read(reader, 0, block, offset)
 			}
