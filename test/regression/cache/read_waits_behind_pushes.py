@@ -12,7 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 from storage_harness import IS_CONTROL, KIB, check_condition, get_label, make_content, require_condition, run_scenario, wait_until
 
 HAS_SLOW_LINK = "--link" in sys.argv
-NAMES = [f"project/sheet{index:03}.pdf" for index in range(5 if IS_CONTROL else 100)]
+FILE_COUNT, FILE_SIZE = globals().get("WORKLOAD", (100, 1200 * KIB))
+NAMES = [f"project/sheet{index:03}.pdf" for index in range(FILE_COUNT // 20 if IS_CONTROL else FILE_COUNT)]
 
 
 def run_test(cluster):
@@ -29,7 +30,7 @@ def run_test(cluster):
     require_condition(wait_until(lambda: all(author.read_file(name) for name in NAMES)), "paris reads version 1")
     time.sleep(2)
     for name in NAMES:
-        author.write_file(name, make_content(name, 1200 * KIB))
+        author.write_file(name, make_content(name, FILE_SIZE))
     paris.drain()
     stored_time = time.monotonic()
 
