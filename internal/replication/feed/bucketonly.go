@@ -101,7 +101,7 @@ func (c *Client) shouldTakeOver() (shouldAppend, isPreemptive bool) {
 // sweepInbox makes this gateway the sequencer of the inbox when nothing else is.
 func (c *Client) sweepInbox(ctx context.Context) error {
 	if position := c.follower.startCursor.Position; position > 0 { // An empty index is how a volume goes on after a restore.
-		if err := c.log.checkSitePositions(ctx, position); err != nil {
+		if err := c.checkSitePositions(ctx, position); err != nil {
 			return err
 		}
 	}

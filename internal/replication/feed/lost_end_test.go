@@ -44,3 +44,19 @@ func TestStartingGatewayStopsIfASiteHasAppliedALostEnd(t *testing.T) {
 		})
 	}
 }
+
+func TestUnreadableStatusObjectDoesNotStopAppends(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		c.appendMarkers(3)
+		stopped := c.addSites(10)[0]
+		stopped.isCutFromStore.Store(true)
+		_, err := c.store.Put(c.ctx, StatusPrefix+"rome", record.Encode(&record.SiteStatus{}), objectstore.Condition{})
+		c.check(err)
+		time.Sleep(time.Second)
+		restarted := c.addSite(20, withReadDelay(time.Hour, func(key string) bool { return key == StatusPrefix+"rome" }),
+			func(config *ClientConfig) { config.State, config.Index = stopped.state, stopped.state })
+		c.tasks.Go(func() { _ = restarted.Publish(c.ctx, newMarker(100)) })
+		time.Sleep(5 * time.Second)
+		require.Contains(c, stopped.state.copyState().markers, uint64(100))
+	})
+}
