@@ -47,7 +47,9 @@ func (h *fileHandle) Flush(ctx context.Context) error {
 			return err
 		}
 		h.finishSave()
-		_ = h.recordFlushedStream(ctx) // A failure can only cause a needless copy.
+		if h.node.deleter != nil {
+			h.node.publishStreamDrafts(ctx)
+		}
 		// The timer may never find a busy file between a flush and the next write.
 		if h.volume.now().Sub(b.firstFlushTime) >= openfile.MaxDraftAge {
 			_ = b.publishIfDue(ctx, openfile.TriggerTimer) // The timer retries, and logs the error.

@@ -22,7 +22,7 @@ func (h *fileHandle) saveOnAbort(ctx context.Context) error {
 	isNameUnused := b.isNew && b.base.version == nil && b.deleted == nil
 	isComplete := isNameUnused && s.state.Size() == 0 && b.getCommitted().Content.GetSize() == 0 && s.getFailure() == nil
 	// Another device may have acted on a finished update of a shared file, so that must not be undone.
-	isComplete = isComplete || s.isUpdateFinished && s.isDirty() && !s.hasEmptied && s.getFailure() == nil && s.state.IsMergedByLockingSession()
+	isComplete = isComplete || s.hasMergedUpdate()
 	isComplete = isComplete && h.checkEpoch() == nil // The other member may have written or deleted the file since.
 	h.cacheWriter = nil
 	// A client that gets no reply to an open repeats it. The end of the first handle must not end the save of the second.

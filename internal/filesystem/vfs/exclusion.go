@@ -155,3 +155,27 @@ func (h *fileHandle) recordFinishedUpdate(released *exclusion) {
 		h.session.isUpdateFinished = true
 	}
 }
+
+// hasMergedUpdate reports whether the unflushed changes of s are a finished update of a shared file, on which another device
+// may have acted. It needs node.mu.
+func (s *session) hasMergedUpdate() bool {
+	return s.isDirty() && s.isUpdateFinished && !s.hasEmptied && s.getFailure() == nil && s.state.IsMergedByLockingSession()
+}
+
+// flushMergedUpdate precedes a change, so that the loss of h discards only the update which that begins. The caller holds no lock.
+func (h *fileHandle) flushMergedUpdate() {
+	isDue := func() bool {
+		h.node.mu.Lock()
+		defer h.node.mu.Unlock()
+		return h.session.hasMergedUpdate()
+	}
+	if !isDue() {
+		return
+	}
+	_ = h.runExclusive(context.Background(), func() error { // The next flush or close gets the same error.
+		if !isDue() {
+			return nil
+		}
+		return h.session.commitWrites(context.Background(), commitAsDraft)
+	})
+}

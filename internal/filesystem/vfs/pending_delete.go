@@ -40,7 +40,7 @@ func (h *fileHandle) SetPendingDelete(ctx context.Context, isStream bool, delete
 	})
 }
 
-// publishStreamDrafts precedes the record of a pending delete, after which recovery takes any other named stream for another
+// publishStreamDrafts goes with the record of a pending delete, after which recovery takes any other named stream for another
 // site's write. It needs the operationLock.
 func (n *node) publishStreamDrafts(ctx context.Context) {
 	for _, b := range n.listDirtyBranches() {
@@ -91,21 +91,17 @@ func (n *node) amendPendingDelete(t *transaction, change func(pending *record.Dr
 	return err
 }
 
-// recordFlushedStream follows a flush through h. A pending delete by its device is meant for that stream too. It needs the
-// operationLock.
-func (h *fileHandle) recordFlushedStream(ctx context.Context) error {
-	file := h.node
-	if h.isDataStream() || file.deleter == nil || !file.deleter.isSameDevice(h.client) {
+// recordSavedStreams follows the save of a version of n in which client has changed only named streams. A pending delete by
+// that device is meant for those too. It needs the operationLock.
+func (n *node) recordSavedStreams(t *transaction, client Client) error {
+	if n.deleter == nil || !n.deleter.isSameDevice(client) || n.hasRemoteStreamWrite.Load() {
 		return nil
 	}
-	file.publishStreamDrafts(ctx)
-	return h.volume.updateNode(file, func(t *transaction) error {
-		shown, err := file.lookup(t.View)
-		if err != nil || !namespace.IsLive(shown.Version) || file.hasRemoteStreamWrite.Load() {
-			return err
-		}
-		return file.amendPendingDelete(t, func(pending *record.Draft) { pending.Base = &record.Version{Streams: shown.Version.Streams} })
-	})
+	shown, err := n.lookup(t.View)
+	if err != nil || !namespace.IsLive(shown.Version) {
+		return err
+	}
+	return n.amendPendingDelete(t, func(pending *record.Draft) { pending.Base = &record.Version{Streams: shown.Version.Streams} })
 }
 
 func (h *directoryHandle) SetPendingDelete(ctx context.Context, isStream bool, deleter *Client) error {

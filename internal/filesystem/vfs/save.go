@@ -50,6 +50,10 @@ func (b *branch) saveCommit(ctx context.Context, c *commit) error {
 			t.emitLocal(h, &h.client, Event{Kind: EventModified, Path: h.getPath(t.View)})
 			if draft.IsDataModified && saved.version != draft.Base && !saved.isConflictCopy {
 				t.assignName(file, file.getKey(t.View), saved.version)
+			} else if !draft.IsDataModified {
+				if err := file.recordSavedStreams(t, h.client); err != nil {
+					return err
+				}
 			}
 		} else if c.isConfirmed {
 			return nil // Detaching the file has released the flushed content.
