@@ -91,17 +91,13 @@ func (n *node) amendPendingDelete(t *transaction, change func(pending *record.Dr
 	return err
 }
 
-// recordSavedStreams follows the save of a version of n in which client has changed only named streams. A pending delete by
+// recordSavedStreams goes with saved, a version of n in which client has changed only named streams. A pending delete by
 // that device is meant for those too. It needs the operationLock.
-func (n *node) recordSavedStreams(t *transaction, client Client) error {
+func (n *node) recordSavedStreams(t *transaction, client Client, saved *record.Version) error {
 	if n.deleter == nil || !n.deleter.isSameDevice(client) || n.hasRemoteStreamWrite.Load() {
 		return nil
 	}
-	shown, err := n.lookup(t.View)
-	if err != nil || !namespace.IsLive(shown.Version) {
-		return err
-	}
-	return n.amendPendingDelete(t, func(pending *record.Draft) { pending.Base = &record.Version{Streams: shown.Version.Streams} })
+	return n.amendPendingDelete(t, func(pending *record.Draft) { pending.Base = &record.Version{Streams: saved.Streams} })
 }
 
 func (h *directoryHandle) SetPendingDelete(ctx context.Context, isStream bool, deleter *Client) error {

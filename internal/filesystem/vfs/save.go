@@ -51,7 +51,7 @@ func (b *branch) saveCommit(ctx context.Context, c *commit) error {
 			if draft.IsDataModified && saved.version != draft.Base && !saved.isConflictCopy {
 				t.assignName(file, file.getKey(t.View), saved.version)
 			} else if !draft.IsDataModified {
-				if err := file.recordSavedStreams(t, h.client); err != nil {
+				if err := file.recordSavedStreams(t, h.client, saved.version); err != nil {
 					return err
 				}
 			}
