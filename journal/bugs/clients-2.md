@@ -11,3 +11,4 @@
   `open_files/unrecognized_truncating_open_empties_file.py` shows that with a raw client, as an expected failure. Its requests are those of the deliberate case, so only recognizing the client can fix it.
 - **Report:** a flush that has overwritten or emptied a file holds the replaced version until the handle closes. If the handle is lost, that version gets a notice, whichever client sent it (`test/scenarios/testdata/flushed_overwrites.txt`).
   A close after such a flush takes one more sync, and a complete overwrite whose handle is lost gets a needless notice. The name still has the empty file: restoring it would undo an acknowledged flush, which is suspect-2.
+- **Tried and undone:** withdrawing an unpublished, flushed emptying when its handle is lost. The open script passed, and `TestFlushOfEmptiedFileIsSaved` and the scenario `so is a flushed emptying` failed: they send the same requests.

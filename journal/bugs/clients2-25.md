@@ -8,3 +8,4 @@
   History keeps that for the usual time: 30 days if the same device had saved it, and otherwise 400. The half still has the name, so the script stays an expected failure.
 - **Partly fixed:** Where the writes replace existing bytes, that CLOSE is now a flush, which [is not published while the save goes on](spec-5.md). Other offices then get only the whole save (`TestCloseOfIdleHandleDoesNotPublishSaveThatContinues`, which failed before). The same office reads the half, as after any flush. The cost is that such a row reaches other offices after the flush timer.
 - **No fix for the rest:** If no write follows, or the connection is lost, the gateway has received exactly the requests of a closed save, which P1, P3 and P4 require to become the current version (`TestCloseOfIdleHandlePublishesWritesThatNoneFollow`).
+- **Tried and undone:** withdrawing the unpublished draft when the overwriting handle is lost. The script and the tests of `smb/files` for this case passed, but it takes back an answered CLOSE: the row of `exec 7>log; echo row >>log` would be only a cut-off save.

@@ -7,4 +7,7 @@
 - **Costs and limits:** Only the 6.1 kernel was tested. With one that omitted the FLUSH and truncation, the first `fsync` of that one overwrite would not be durable. Its writes would still count as unflushed, so a reopen after a second failure would fail.
 - **Regression, fixed:** Once handles survived a kill, none was lost, so the FLUSH saved the block again. The loss was never the cause: the overwrite discards the earlier writes of any handle of that cache. The rule now also covers an open one, and ends at the truncation.
 - **Tests:** `TestTruncatingOpenDoesNotFlushCachedWritesOfOpenHandle`, `TestTruncatingOpenDoesNotFlushCachedWritesOfLostHandle`, `test/regression/run.py clients6-4`.
-- **Expected failure:** `linux_client/overwrite_without_flush_of_open_loses_first_fsync.py` shows what remains.
+- **Script:** `linux_client/overwrite_without_flush_of_open_loses_first_fsync.py` showed that.
+- **Second fix:** Linux 6.18 is such a kernel, by its source. That FLUSH now makes a durable draft, which is hidden for 1 s and withdrawn by a size of 0 that directly follows. The script above passes, and `TestFirstFlushOfOverwriteBesideOwnWriterIsSaved` failed before. No such kernel was run.
+- **Its cost:** one sync. On earlier kernels, a fault between that FLUSH and the size leaves the cached block as the version, with a notice.
+- **Still open:** on 6.18 an `fsync` before any write is skipped, as [clients-2](clients-2.md) requires for the same requests. `linux_client/first_fsync_of_empty_overwrite_is_skipped.py` is an expected failure.

@@ -6,3 +6,5 @@
 - **Fix:** a draft of only named streams is published before a pending delete is recorded.
 - **Cost and limits:** that version is stored up to 2 s earlier. A stream that is flushed after the delete, or under a lock, still gives the copy.
 - **Test:** `restarts/restart_copies_deleted_file_with_flushed_stream.py`, which failed before.
+- **Second fix:** each version in which the deleting device writes only streams updates that record, and its flush is published at once. A kill while a lock still hides the flush can give the copy.
+  `restarts/restart_copies_deleted_file_with_locked_stream.py` and `TestStreamFlushedAfterDeleteLeavesNoCopyAfterRestart` failed before.

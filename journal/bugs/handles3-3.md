@@ -6,3 +6,5 @@
 - **Fix:** after a wait has expired, that client does not wait for 10 s.
 - **Cost:** such a program still loses 1 s in 11, and suspect-7 is unguarded for its computer in between.
 - **Test:** `open_files/flushed_overwrites_wait_for_each_other.py`, which the tester saw failing.
+- **Tried and undone:** no wait, and no publication of the undecided flush. The later change then overtook a finished save (`TestFlushedOverwriteAppearsBeforeLaterChange`). The wait stays, since half a file at other offices is worse than a second.
+  `open_files/rename_waits_for_own_flushed_overwrite.py` is an expected failure.

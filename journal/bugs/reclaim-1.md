@@ -39,3 +39,8 @@ An orderly stop was believed to be safe, but reset the same copy in the one run 
 - The reset still comes if the child dies too, as in a container whose first process is the gateway, or from another machine: after a reboot, or from a standby that has taken the floating address. The program then gets an error, and the file is as a file server would have it.
 - If no WRITE follows the flusher's late marking, or `close()` ends before the first notification, those pages are still lost with no error. That was not observed, and needs a fix in the kernel.
 - The behaviour under systemd, which sends the child SIGTERM and waits for it, was not run.
+
+## Report
+
+If a Linux overwrite is closed with no FLUSH since its reconnect, and has a hole or is shorter than the version that it replaces, that version is reported (`TestIncompleteOverwriteOfReconnectedLinuxIsReported`, which failed before).
+A complete sparse or smaller file gets a needless notice after such a reconnect. A copy that ends beyond the previous size without a hole gets none; its program has had an error.

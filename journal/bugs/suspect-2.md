@@ -2,5 +2,6 @@
 
 - **Found by:** a tester (a model).
 - **Cause:** an overwrite, a FLUSH and a size of 0 are what Linux sends for `open(O_TRUNC)`, so that flush is withdrawn for an unrecognized client too.
-- **Why it stays:** the control of [clients-2](clients-2.md)'s open script sends those three requests, disconnects, and demands the previous version. This script demands the empty file.
-- **Test:** `open_files/size_of_zero_withdraws_answered_flush.py`, an expected failure.
+- **Fix:** for such a client the gateway repeats the flush once 1 s has passed without a write.
+- **Cost and limits:** one sync. A lost handle or a restart within 2 s, or a write and a cut-off, still leaves the previous version: the control of [clients-2](clients-2.md)'s open script sends those requests and demands that.
+- **Test:** `open_files/size_of_zero_withdraws_answered_flush.py` and `TestWithdrawnFlushReturnsUnlessWriteFollows`, which failed before.

@@ -10,3 +10,4 @@
 - **Second fix:** a change between the first flush of an open overwrite and its next write waits for that write or the close, until the draft is 1 s old and the timer could publish it anyway. A change of a disposable file other than a lock file publishes no other draft.
   A program that keeps its flushed overwrite open and then changes the directory waits up to 1 s ([handles3-3](handles3-3.md)). A save in place is covered only against disposable files, since a database's header sends the same requests.
   `open_files/change_directly_after_flush_publishes_half.py` failed before. `TestChangeDirectlyAfterFlushPublishesNoHalfOverwrite` covers the wait.
+- **Expected failure:** `open_files/change_after_flush_in_place_publishes_half.py` shows the save in place.
