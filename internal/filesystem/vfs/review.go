@@ -134,7 +134,7 @@ func (t *transaction) resumeReviews(key namespace.Key, user string) error {
 	}
 	shown, err := t.Lookup(key)
 	for index, review := range reviews {
-		if t.PutLocal(localKeys[index], nil); shown.IsLive() {
+		if t.PutLocal(localKeys[index], nil); shown.IsLive() || shown.Version.GetIsRenamed() && isDelayedFirstEdit(review) {
 			review.IsDelayed = false
 			t.putReview(review)
 		}
