@@ -12,4 +12,6 @@
   An increment without a lock gets that copy too if the colleague's version is not cached.
 - **Later fix:** Writes that all start at the loaded end get that copy after a lock and a read too, since a database also writes its header. Test: `open_files/stale_increment_after_lock_and_read_has_no_file.py`, which failed before. No cost was measured.
 - **Later fix:** The fetch is now a review, which outlasts a restart, and which `drain` waits for. Cost: it holds up the reviews that wait for load records, and keeps the save in the journal. Test: the cases with a crash of `TestLaterPatchesOfEvictedVersionUpdateItsCopy`, which failed before.
-- **Remains:** If either version is not cached, the name has the mix. Both documents are then whole copies.
+- **Later fix:** That review puts the document under the name, if the patch overwrote a change and the file is closed and unchanged. Cost: it also fetches the replaced version, and the name shows the mix until then.
+  `TestStaleIncrementOfEvictedVersionKeepsItsDocument` expected two copies, and now demands the document under the name and one copy.
+- **Remains:** The name keeps the mix if the file is open at that review, or after several patches in an outage. Both documents are then whole copies: `stale_saves/open_file_keeps_mix_after_late_rebase.py`.

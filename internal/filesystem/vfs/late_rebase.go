@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
@@ -16,7 +17,8 @@ import (
 )
 
 // A save never waits for the bucket. So if the version that a stale editor has loaded is not cached, its partial write goes
-// on top of the current one, and its own document becomes a conflict copy once that version has been fetched.
+// on top of the current one, and its own document is built once that version has been fetched. The document
+// replaces that mix if nobody has used the file since, and is a conflict copy otherwise.
 
 // lateRebaseFetchTimeout bounds each fetch of a source of the view.
 const lateRebaseFetchTimeout = 10 * time.Minute
@@ -57,9 +59,11 @@ func (t *transaction) scheduleLateRebase(check *saveCheck, patch patchedView) {
 	check.viewCopyLineID = version.LineId
 	loaded := patch.view.loaded
 	view := &record.LoadRecord{Content: loaded.content, StreamBytes: loaded.content.GetSize() - loaded.size, Layers: patch.view.layers}
+	writes := check.evidence.Patch
+	mayTakeName := check.Rebases || writes.OverwritesData && !writes.IsLocked && !writes.HasRead && !writes.IsReadElsewhere && !writes.IsBesideWriter
 	t.putReview(&record.SaveReview{
 		SaveId: version.SaveId, DirectoryId: check.key.DirectoryID, Client: encodeClient(check.client), Saved: version, Replaced: check.replaced.version,
-		AwaitsRecords: true, Rebase: &record.LateRebase{View: view, WrittenRanges: encodeRanges(patch.written), Size: patch.size},
+		AwaitsRecords: true, Rebase: &record.LateRebase{View: view, WrittenRanges: encodeRanges(patch.written), Size: patch.size, MayTakeName: mayTakeName},
 	})
 }
 
@@ -68,7 +72,7 @@ func (v *Volume) runLateRebase(ctx context.Context, review *record.SaveReview) e
 	if !v.config.IsStoreReachable() {
 		return ErrUnavailable
 	}
-	content, err := v.sealLateRebase(ctx, review)
+	content, takesName, err := v.sealLateRebase(ctx, review)
 	defer v.config.Cache.Release(content)
 	switch {
 	case ctx.Err() != nil || errors.Is(err, ErrDiskFull):
@@ -83,7 +87,11 @@ func (v *Volume) runLateRebase(ctx context.Context, review *record.SaveReview) e
 			return nil
 		}
 		kept := replacement{client: decodeClient(review.Client), version: proto.CloneOf(review.Saved), kind: replacesState}
-		kept.version.Content = content
+		if kept.version.Content = content; takesName {
+			if isSaved, err := t.replaceMix(review, kept.version); isSaved || err != nil {
+				return err
+			}
+		}
 		if kept.directoryID, err = t.findLiveSuccessor(review.DirectoryId); err != nil {
 			return err
 		}
@@ -91,8 +99,35 @@ func (v *Volume) runLateRebase(ctx context.Context, review *record.SaveReview) e
 	})
 }
 
-// sealLateRebase returns the retained content of the copy that review asks for, or nil if none is needed.
-func (v *Volume) sealLateRebase(ctx context.Context, review *record.SaveReview) (content *record.Content, err error) {
+// replaceMix saves document at the name of review, if that still shows the result of its patch and is not open.
+func (t *transaction) replaceMix(review *record.SaveReview, document *record.Version) (isSaved bool, err error) {
+	v, client, key := t.volume, decodeClient(review.Client), namespace.NewKey(t.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)
+	shown, lookupErr := t.Lookup(key)
+	own, recordErr := v.getOwnRecord(t.View, key, client)
+	isMixShown := namespace.IsLive(shown.Version) && own.GetViewCopyLineId() == document.LineId && own.UnloadedDataId == shown.Version.SaveId
+	if err = errors.Join(lookupErr, recordErr); err != nil || !isMixShown || len(v.listFiles(key)) > 0 {
+		return false, err
+	}
+	state, err := getNameState(t.View, key)
+	if err != nil {
+		return false, err
+	}
+	document.Name, document.Metadata, document.SaveTime = shown.Version.Name, merge.CopyMetadata(shown.Version.Metadata), v.now().UnixNano()
+	if state.Served, err = t.SaveEdit(key.DirectoryID, document, shown.Version, t.NewAuthor(client.User, client.GUID)); err != nil {
+		return false, err
+	}
+	state.LocalSaveId, state.LocalSaveTime = document.SaveId, document.SaveTime
+	t.putNameState(key, state)
+	t.onCommit(func() { v.config.Pins.RecordChange(key) })
+	t.emit(Event{Kind: EventModified, Path: t.GetChildPath(key.DirectoryID, document.Name), HasNewData: true})
+	loaded := newLoadRecord(state.Served)
+	loaded.PartialBytes, loaded.ViewCopyLineId = own.PartialBytes, own.ViewCopyLineId // The reviews of earlier patches may follow.
+	return true, t.putLoadRecord(key, client, loaded)
+}
+
+// sealLateRebase returns the retained content of the document that review asks for, or nil if none is needed. takesName is set if
+// the patch would have been applied to the device's view, had that been cached.
+func (v *Volume) sealLateRebase(ctx context.Context, review *record.SaveReview) (content *record.Content, takesName bool, err error) {
 	var key namespace.Key
 	var own *record.LoadRecord
 	if err = v.read(func(view *replica.View) (err error) {
@@ -100,7 +135,7 @@ func (v *Volume) sealLateRebase(ctx context.Context, review *record.SaveReview) 
 		own, err = v.getOwnRecord(view, key, decodeClient(review.Client))
 		return err
 	}); err != nil || conflict.IsLaterInLine(own.GetViewCopyLineId(), review.Saved.LineId) {
-		return nil, err // The review of a later patch has these writes too.
+		return nil, false, err // The review of a later patch has these writes too.
 	}
 	rebase := review.Rebase
 	patch := patchedView{deviceView{getLoadedData(rebase.View), rebase.View.GetLayers()}, getData(review.Saved), decodeRanges(rebase.WrittenRanges), rebase.Size}
@@ -116,11 +151,13 @@ func (v *Volume) sealLateRebase(ctx context.Context, review *record.SaveReview) 
 		content, err = v.sealPatchedView(ctx, patch)
 	}
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if v.findOrigin(ctx, &comparison{saved: contentPrefix{content, patch.size}, newer: patch.saved}) == conflict.OriginNewer {
 		v.config.Cache.Release(content) // The patch has covered every change, so the name has this document.
-		return nil, nil
+		return nil, false, nil
 	}
-	return content, nil
+	takesName = rebase.MayTakeName && v.fetchWithin(ctx, review.Replaced.Content, lateRebaseFetchTimeout) == nil &&
+		v.findPatchOrigin(ctx, patch.view, getData(review.Replaced), patch.saved, patch.written) == conflict.OriginOlder
+	return content, takesName, nil
 }

@@ -1074,6 +1074,8 @@ type LateRebase struct {
 	// Start and end offsets.
 	WrittenRanges []int64 `protobuf:"varint,2,rep,packed,name=written_ranges,json=writtenRanges,proto3" json:"written_ranges,omitempty"`
 	Size          int64   `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// The writes cannot depend on the replaced version. If they overwrite a change of it, the document takes the name.
+	MayTakeName   bool `protobuf:"varint,4,opt,name=may_take_name,json=mayTakeName,proto3" json:"may_take_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,6 +1129,13 @@ func (x *LateRebase) GetSize() int64 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *LateRebase) GetMayTakeName() bool {
+	if x != nil {
+		return x.MayTakeName
+	}
+	return false
 }
 
 // DirectoryAlias keeps the old name of a remotely renamed directory usable.
@@ -1600,12 +1609,13 @@ const file_local_proto_rawDesc = "" +
 	"isUnproven\x12\x1e\n" +
 	"\n" +
 	"is_partial\x18\xd2\x01 \x01(\bR\tisPartial\x122\n" +
-	"\x06rebase\x18\xd3\x01 \x01(\v2\x19.sitefs.record.LateRebaseR\x06rebase\"v\n" +
+	"\x06rebase\x18\xd3\x01 \x01(\v2\x19.sitefs.record.LateRebaseR\x06rebase\"\x9a\x01\n" +
 	"\n" +
 	"LateRebase\x12-\n" +
 	"\x04view\x18\x01 \x01(\v2\x19.sitefs.record.LoadRecordR\x04view\x12%\n" +
 	"\x0ewritten_ranges\x18\x02 \x03(\x03R\rwrittenRanges\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\x8f\x02\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\x12\"\n" +
+	"\rmay_take_name\x18\x04 \x01(\bR\vmayTakeName\"\x8f\x02\n" +
 	"\x0eDirectoryAlias\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
