@@ -7,3 +7,4 @@
 - **Cost:** One local row for each user and live file in that time, and a copy when that user replaces such a file on purpose without opening it. The rows were not measured.
 - **Remains:** Save As gets a listed notice, which now reaches the author. So does a save in another office than that of the load, after the expiry or beyond 8,192 records.
 - **Test:** `TestExpiredLoadRecordStillMakesACopy`, whose earlier form expected the notice. `stale_saves/save_as_over_unread_edit_gets_no_copy.py` is an expected failure.
+- **Tried:** A copy for every save without a record. It fails "a blind save replaces a settled version" in `stale.txt`, which forbids the copy for Save As.

@@ -6,3 +6,4 @@
 - **Not fixed.** A save that begins with the whole current version looks like proof, but is none: in repetitive text, its end can restore a row that the colleague has deleted.
 - **Test:** `test/regression/run.py notices-2` keeps the earlier demands as expected failures.
 - **Rate:** A model tester's 900 programs of turns under locks, in one office and on files of 2 to 8 records, got a report in 233 and a copy in 164, against 18 and 132 at df049876. The shortest ones rewrite over half of the file, or overwrite a change unread. Each listed notice now sends a message.
+- **Tried:** No notice for a locked patch of bytes that it has read. `TestEveryStaleSaveIsKept` then failed, for example with seeds 145 and 158.
