@@ -19,4 +19,10 @@
 - **Fix:** That save gets a copy too, unless the device has swapped the directories itself.
 - **Cost:** A Save As onto the device's own promoted file makes one needless copy.
 - **Test:** A scenario of `unproven_saves.txt` expected the notice, and now demands the copy. It failed without the fix.
-- **Remains:** After an hour, the delete of the replaced directory gives only a notice. `directories/late_replacement_of_directory_gets_no_copy.py` is an expected failure.
+
+## A stale save over an hour after the rename
+
+- **Fix:** The delete of the former file makes a copy, however late, if the device had only an older version of it and has written its successor.
+- **Cost:** One needless copy if that user has started the file anew on purpose.
+- **Test:** `directories/late_replacement_of_directory_gets_no_copy.py`, which failed before.
+  A case of `replaced_directories.txt` expected the notice, and now demands the copy.

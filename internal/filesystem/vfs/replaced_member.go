@@ -366,7 +366,9 @@ func (t *transaction) judgeMember(deleted replacedMember) error {
 		return t.reportUnreadTree(client, found, deleted.key.DirectoryID, version)
 	}
 	check.evidence.Name = conflict.ClassifyName(version.Name, version)
-	if check.Decision = decideCollision(carried, deleted.mayBeDeliberate || !isStale); !isStale {
+	// However long the directory was kept, the device has saved an edit of an earlier version in this file's place.
+	hasStaleSave := check.found.state == conflict.RecordOther && member != nil && isWrittenBy(member, client)
+	if check.Decision = decideCollision(carried, deleted.mayBeDeliberate && !hasStaleSave || !isStale); !isStale {
 		t.scheduleReview(&check, platform.NewID(v.config.Runtime)) // The device may have loaded the package in another office.
 	}
 	return t.applyInSuccessor(check.Decision, found, replacement{client: client, directoryID: deleted.key.DirectoryID, version: carried})
