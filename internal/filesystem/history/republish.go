@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -168,7 +169,7 @@ func (r *Reader) RestrictDirectoryAccess(ctx context.Context, directory *Directo
 }
 
 // FindFormerDescriptor implements vfs.History.
-func (r *Reader) FindFormerDescriptor(ctx context.Context, path string) ([]byte, error) {
+func (r *Reader) FindFormerDescriptor(_ context.Context, path string) ([]byte, error) {
 	components, err := r.ResolvePath(path)
 	if err != nil {
 		return nil, err
@@ -179,11 +180,17 @@ func (r *Reader) FindFormerDescriptor(ctx context.Context, path string) ([]byte,
 	}
 	// The index can still show at path a directory that this site has removed or moved.
 	last := slices.MaxFunc(directories, func(a, b *Directory) int { return cmp.Compare(a.endTime, b.endTime) })
-	if len(last.Metadata.GetSecurityDescriptor()) == 0 {
-		return nil, nil
+	var shown *record.Directory
+	if err := r.config.Replica.Read(func(view *replica.View) (err error) {
+		shown, err = view.GetRemovedDirectory(last.Id)
+		return err
+	}); err != nil || len(shown.GetMetadata().GetSecurityDescriptor()) == 0 {
+		return nil, err
 	}
-	descriptor, _, err := r.RestrictDirectoryAccess(ctx, last)
-	return descriptor, err
+	if last.HasLeftPath && shown.Metadata.SecurityStamp > last.endTime {
+		return nil, fmt.Errorf("the directory of %q was moved away and its ACL has changed since, so an administrator must make a new one", path)
+	}
+	return r.restrictToReaders(shown.Metadata.SecurityDescriptor, last.ParentId, last.endTime)
 }
 
 // restrictToReaders applies the revocations that missed a file or directory because it left directoryID at

@@ -29,11 +29,19 @@ func (a applier) restrictNewFile(key Key, version, old *record.Version, metadata
 }
 
 // restrictRevivedFile returns metadata, that of the live version at key, without the revocations that its document has missed
-// while it was deleted. It reports whether version brings that document back.
+// while it was deleted or had another name. It reports whether version brings that document back.
 func (a applier) restrictRevivedFile(key Key, version *record.Version, metadata *record.Metadata) (_ *record.Metadata, isRevived bool) {
-	for _, name := range ListNames(key, slices.Concat(version.DocumentNames, version.PreviousNames)) {
-		stored := a.GetEntry(name).GetVersion()
-		if stored.GetIsTombstone() && !stored.IsRenamed && merge.IsSameDocument(stored.Replaced.GetMetadata(), version.Metadata) {
+	names := ListNames(key, slices.Concat(version.DocumentNames, version.PreviousNames))
+	if version.ConflictOf != "" {
+		names = append(names, NewKey(key.DirectoryID, version.ConflictOf))
+	}
+	for _, name := range names {
+		entry := a.GetEntry(name)
+		stored := entry.GetVersion()
+		isUnseen := stored.GetSite() != version.Site && entry.GetSequence() > version.SeenSequence
+		isOfDocument := slices.Contains(merge.ListLineageIDs(version.Metadata), merge.GetDocumentID(GetLastLive(stored).GetMetadata()))
+		isDeleted := stored.GetIsTombstone() && !stored.IsRenamed && isOfDocument
+		if hasLeftName := stored.GetIsTombstone() == isOfDocument; isDeleted || isUnseen && hasLeftName {
 			parent := merge.FindInheritedAccess(name.DirectoryID, a.GetDirectory)
 			metadata, isRevived = merge.InheritMissedRevocations(metadata, parent, stored.SaveTime, false), true
 		}

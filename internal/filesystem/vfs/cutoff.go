@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
@@ -83,10 +82,7 @@ func (v *Volume) SalvageCutOffSave(ctx context.Context, id uint64) error {
 
 func (t *transaction) addCutOffSave(draft *record.Draft, user, detail string) {
 	t.putRecord(makeLocalKey(cutOffTable, draft.Id), draft)
-	t.Report(&record.Report{
-		Id: draft.Id, Kind: record.Report_KIND_CUT_OFF_SAVE, User: user, DirectoryId: draft.DirectoryId, Name: draft.Version.Name, Detail: detail,
-		DocumentId: merge.GetDocumentID(draft.Version.Metadata), BranchId: draft.Version.Metadata.GetBranchId(),
-	})
+	t.reportCutOffSave(draft, user, detail)
 	t.onCommit(func() {
 		t.volume.archiveCutOffSave(draft)
 		t.volume.counters.cutOffSaves.Add(1)

@@ -159,11 +159,11 @@ func (s *Service) waitForRemoteCloses(ctx context.Context, path string) {
 // runRestore first lets this site store its changes beneath the path, since history is in the store.
 func (s *Service) runRestore(ctx context.Context, job *restore.Job) error {
 	job.ClockOffsets = s.sites.ListWrongClocks(restore.MinClockOffset)
-	recordedOffsets, err := s.site.FindClockErrors(job.Request.At)
-	if err != nil {
+	var err error
+	if job.ClockErrors, err = s.site.FindClockErrors(job.Request.At); err != nil {
 		return err
 	}
-	if maps.Copy(job.ClockOffsets, recordedOffsets); job.Request.VersionID == "" && s.requireStore() == nil {
+	if job.Request.VersionID == "" && s.requireStore() == nil {
 		maps.Copy(job.ClockOffsets, s.findPastClockErrors(ctx, job.Request.At))
 	}
 	s.waitForRemoteCloses(ctx, job.Request.Path)

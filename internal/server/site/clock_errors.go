@@ -9,12 +9,12 @@ import (
 )
 
 const (
-	// MinClockError is the least difference from the store's clock that a site records.
-	MinClockError = 10 * time.Second
+	// minClockError is the least difference from the store's clock that a site records.
+	minClockError = 10 * time.Second
 	// maxClockErrorCount bounds a status. The oldest periods are dropped.
 	maxClockErrorCount = 16
-	// ClockCheckInterval is the time between two comparisons of a connected site.
-	ClockCheckInterval = statusesPerObject * StatusInterval
+	// clockCheckInterval is the time between two comparisons of a connected site.
+	clockCheckInterval = statusesPerObject * StatusInterval
 )
 
 // clockErrorLog holds the periods in which the gateway's clock differed from the store's, oldest first. A restore cannot
@@ -47,11 +47,11 @@ func (l *clockErrorLog) compareClocks(sendTime, storeTime, receiveTime time.Time
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wasOpen, last := l.isOpen, len(l.periods)-1
-	if l.isOpen = offset.Abs() >= MinClockError; !l.isOpen {
+	if l.isOpen = offset.Abs() >= minClockError; !l.isOpen {
 		return false
 	}
 	period := &record.ClockError{StartTime: storeTime.UnixNano(), EndTime: storeTime.UnixNano(), OffsetNanoseconds: int64(offset)}
-	if wasOpen && (offset-time.Duration(l.periods[last].OffsetNanoseconds)).Abs() < MinClockError {
+	if wasOpen && (offset-time.Duration(l.periods[last].OffsetNanoseconds)).Abs() < minClockError {
 		period.StartTime, period.OffsetNanoseconds = l.periods[last].StartTime, l.periods[last].OffsetNanoseconds
 		l.periods[last] = period
 		return false
@@ -60,20 +60,18 @@ func (l *clockErrorLog) compareClocks(sendTime, storeTime, receiveTime time.Time
 	return true
 }
 
-// FindClockErrors returns the offset of each site whose recorded error can have put a save on the other side of instant.
-func (s *Site) FindClockErrors(instant time.Time) (map[string]time.Duration, error) {
+// FindClockErrors returns the recorded periods of each site that can have put a save on the other side of instant. Each is
+// extended to the comparisons before and after it.
+func (s *Site) FindClockErrors(instant time.Time) (map[string][]*record.ClockError, error) {
 	statuses, err := s.Index.ListSites()
-	offsets := map[string]time.Duration{}
+	periods := map[string][]*record.ClockError{}
 	for _, status := range statuses {
 		for _, period := range status.ClockErrors {
-			offset := time.Duration(period.OffsetNanoseconds)
-			// The misdated saves are those between instant and instant-offset.
-			start := time.Unix(0, period.StartTime).Add(min(offset, 0) - ClockCheckInterval)
-			end := time.Unix(0, period.EndTime).Add(max(offset, 0) + ClockCheckInterval)
-			if !instant.Before(start) && !instant.After(end) && offset.Abs() > offsets[status.Site].Abs() {
-				offsets[status.Site] = offset
+			start, end, offset := period.StartTime-int64(clockCheckInterval), period.EndTime+int64(clockCheckInterval), period.OffsetNanoseconds
+			if start+min(offset, 0) <= instant.UnixNano() && instant.UnixNano() <= end+max(offset, 0) {
+				periods[status.Site] = append(periods[status.Site], &record.ClockError{StartTime: start, EndTime: end, OffsetNanoseconds: offset})
 			}
 		}
 	}
-	return offsets, err
+	return periods, err
 }

@@ -57,7 +57,7 @@ func (e *Exporter) checkUnstoredChange(ctx context.Context, status *record.SiteS
 		e.reportUnstored(status.Site, "/", "the export may lack changes of %d further files %s", change.OmittedCount, suffix)
 		return nil
 	}
-	if !strings.HasPrefix(foldPath(change.Path), foldPath(e.config.Path)) {
+	if !e.includesFile(change.DirectoryId, change.Path) {
 		return nil
 	}
 	entry, err := e.config.Volume.Index.GetEntry(namespace.NewKey(change.DirectoryId, path.Base(change.Path)))
@@ -99,7 +99,7 @@ func (e *Exporter) reportFlushedSaves(ctx context.Context) error {
 			return err
 		}
 		head := draft.Header.Head
-		if !namespace.IsLive(head) || namespace.IsEphemeral(head.Name) || !strings.HasPrefix(foldPath(draft.Header.Path), foldPath(e.config.Path)) {
+		if !namespace.IsLive(head) || namespace.IsEphemeral(head.Name) || !e.includesFile(draft.Header.DirectoryId, draft.Header.Path) {
 			return nil
 		}
 		entry, err := volume.Index.GetEntry(namespace.NewKey(draft.Header.DirectoryId, head.Name))
@@ -108,6 +108,12 @@ func (e *Exporter) reportFlushedSaves(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// includesFile reports whether a file in directoryID is beneath Config.Path, or was when its site listed it as listedPath.
+func (e *Exporter) includesFile(directoryID uint64, listedPath string) bool {
+	currentPath, err := e.config.Volume.GetChildPath(directoryID, path.Base(listedPath))
+	return err != nil || strings.HasPrefix(foldPath(currentPath), foldPath(e.config.Path)) || strings.HasPrefix(foldPath(listedPath), foldPath(e.config.Path))
 }
 
 // foldPath returns a folded path that starts and ends with a slash.

@@ -3,11 +3,9 @@ package verifier
 import (
 	"context"
 	"errors"
-	"path"
 	"time"
 
 	"sitefs/internal/filesystem/history"
-	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
@@ -38,7 +36,7 @@ func (v *Verifier) reportNotices() error {
 		return err
 	}
 	for _, notice := range notices {
-		subject, err := v.getChildPath(notice.DirectoryId, notice.Name)
+		subject, err := v.volume.GetChildPath(notice.DirectoryId, notice.Name)
 		if err != nil {
 			return err
 		}
@@ -49,19 +47,6 @@ func (v *Verifier) reportNotices() error {
 		}
 	}
 	return nil
-}
-
-// getChildPath omits the directories that the index lacks.
-func (v *Verifier) getChildPath(directoryID uint64, name string) (string, error) {
-	for isVisited := map[uint64]bool{namespace.RootID: true}; !isVisited[directoryID]; {
-		directory, err := v.volume.Index.GetDirectory(directoryID)
-		if directory == nil {
-			return name, err
-		}
-		isVisited[directoryID] = true
-		directoryID, name = directory.ParentId, path.Join(directory.Name, name)
-	}
-	return name, nil
 }
 
 // checkReplacedImports checks the files that were replaced, renamed or deleted at one key since Config.BackupInstant. The backup has

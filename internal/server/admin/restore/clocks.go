@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"sitefs/internal/filesystem/history"
@@ -20,12 +21,30 @@ func (j *Job) getEarliestSaveTime() time.Time {
 	for _, offset := range j.ClockOffsets {
 		minOffset = min(minOffset, offset)
 	}
+	for _, periods := range j.ClockErrors {
+		for _, period := range periods {
+			minOffset = min(minOffset, time.Duration(period.OffsetNanoseconds))
+		}
+	}
 	return j.Request.At.Add(minOffset)
+}
+
+// listClockOffsets returns the errors that the clock may have had when version was saved. previous precedes that, and may be nil.
+func (j *Job) listClockOffsets(version, previous *record.Version) []time.Duration {
+	offsets := []time.Duration{j.ClockOffsets[version.Site]}
+	isRaised := time.Duration(version.SaveTime-previous.GetSaveTime()) < time.Microsecond
+	for _, period := range j.ClockErrors[version.Site] {
+		storeTime := version.SaveTime - period.OffsetNanoseconds
+		if storeTime >= period.StartTime && (storeTime <= period.EndTime || isRaised && version.SaveTime <= period.EndTime) {
+			offsets = append(offsets, time.Duration(period.OffsetNanoseconds))
+		}
+	}
+	return offsets
 }
 
 // checkClocks fails if a wrong clock has put a version of the file of t on the other side of the time of the request.
 func (j *Job) checkClocks(ctx context.Context, t task) error {
-	if len(j.ClockOffsets) == 0 || j.Request.VersionID != "" {
+	if len(j.ClockOffsets)+len(j.ClockErrors) == 0 || j.Request.VersionID != "" {
 		return nil
 	}
 	if j.followsRenames(t) { // A listed time selects its version whatever the clocks are.
@@ -43,19 +62,22 @@ func (j *Job) checkClocks(ctx context.Context, t task) error {
 
 // checkEntryClocks is checkClocks for the versions of one name. entry may be nil.
 func (j *Job) checkEntryClocks(ctx context.Context, entry *record.Entry) error {
-	if len(j.ClockOffsets) == 0 || entry == nil {
+	if len(j.ClockOffsets)+len(j.ClockErrors) == 0 || entry == nil {
 		return nil
 	}
 	timeline, err := j.History.ReadTimeline(ctx, entry, j.getEarliestSaveTime())
 	if err != nil {
 		return err
 	}
-	for _, version := range timeline.Versions {
-		offset := j.ClockOffsets[version.Site]
-		if history.IsAfter(version.Version, j.Request.At) != history.IsAfter(version.Version, j.Request.At.Add(offset)) {
-			return skipError(fmt.Sprintf("the clock of site %s differs by %v, which misdates a change near that time; choose an earlier time, or a version in the dashboard",
-				version.Site, offset.Round(time.Second)))
+	var previous *record.Version
+	for _, version := range slices.Backward(timeline.Versions) {
+		for _, offset := range j.listClockOffsets(version.Version, previous) {
+			if history.IsAfter(version.Version, j.Request.At) != history.IsAfter(version.Version, j.Request.At.Add(offset)) {
+				return skipError(fmt.Sprintf("the clock of site %s differs by %v, which misdates a change near that time; choose an earlier time, or a version in the dashboard",
+					version.Site, offset.Round(time.Second)))
+			}
 		}
+		previous = version.Version
 	}
 	return nil
 }

@@ -44,6 +44,8 @@ type Job struct {
 	ListOpenFiles func() []api.OpenFile
 	// ClockOffsets holds how far the clock of a site is ahead of the local one, if they differ by MinClockOffset.
 	ClockOffsets map[string]time.Duration
+	// ClockErrors holds the past periods, near the time of the request, in which the clock of a site was wrong.
+	ClockErrors map[string][]*record.ClockError
 	// DescribeRevocation returns the detail of an item whose file loses the trustees revoked.
 	DescribeRevocation func(revoked []security.SID) string
 	// OnItem is called, by one goroutine at a time, for each path that differs.
