@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -95,5 +96,25 @@ func TestHandleWithDamagedWritesIsNotReclaimed(t *testing.T) {
 				require.Zero(t, c.gateways[0].site.GetBacklog().PendingCount, "the cut-off save is stored")
 			})
 		})
+	}
+}
+
+func TestIntactSaveBeforeADamagedOneSurvivesARace(t *testing.T) {
+	for _, style := range []string{"truncate", "recreate", "rename-over", "delete-rename", "word", "excel", "autocad", "macos"} {
+		for _, race := range []string{"$saves; wait 5s; B write plan.dwg other", "B write plan.dwg other; wait 5s; $saves", "$saves"} {
+			t.Run(style+" "+race, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					c := startCluster(t, true)
+					saves := "A save " + style + " plan.dwg v2*100000; wait 1m; A save " + style + " plan.dwg v3*100000"
+					c.runScript("share plan.dwg v1; A partition; wait 30s; A mkdir other; " + strings.Replace(race, "$saves", saves, 1) + "; wait 30s; A stop")
+					c.gateways[0].damageContent("v3*100000", 5000)
+					c.runScript("A start; A heal; sync")
+					tree, err := c.runCommand([]string{"tree"})
+					require.NoError(t, err)
+					require.Regexp(t, `\.dwg=v2\*100000`, tree)
+					require.Equal(t, race != "$saves", strings.Contains(tree, ".dwg=other"), tree)
+				})
+			})
+		}
 	}
 }

@@ -137,7 +137,8 @@ func findRemovalStep(queue []*record.Change, saveID uint64) *record.Version {
 	}
 	removal, saved := queue[index-1].GetFile(), queue[index].GetFile()
 	isSameClient := saved.ClientId != 0 && saved.ClientId == removal.ClientId
-	if isSameClient && !removal.IsRenameSource || merge.IsSameDocument(removal.Version.GetReplaced().GetMetadata(), saved.Version.Metadata) {
+	isConflictCopy := saved.Version.ConflictOf != "" // Its versions have new document IDs.
+	if isSameClient && (!removal.IsRenameSource || isConflictCopy) || merge.IsSameDocument(removal.Version.GetReplaced().GetMetadata(), saved.Version.Metadata) {
 		return removal.Version
 	}
 	return nil
