@@ -10,4 +10,4 @@
 | simulation-4 | Linux overwrites a file, a colleague writes it, and Linux then sends the FLUSH of its `open` | An empty version is stored. The colleague's save is a conflict copy | [Fixed](../failed-smb-seeds.md), and so is a replay of that FLUSH |
 
 `macos_client/macos_upgraded_handle_reads_unfinished_save.py` shows what remains of simulation-1, as an expected failure.
-- **Later fix:** That script now passes, since [a sequential read ends in its version](../superseded-reads.md). That page has the cost, and what remains.
+The upgraded handle [finished its reader's sequential read in the earlier version](../superseded-reads.md), which passed that script. It was undone, since it lost an update: [handles4-1](handles4-1.md).

@@ -205,9 +205,6 @@ func (h *fileHandle) attachLocked(s *selection, state *record.NameState, shown r
 			h.volume.config.Cache.Retain(chosen.version.Content)
 			h.pinned = chosen
 		}
-		if replaced, _ := s.options.Replaces.(*fileHandle); replaced != nil {
-			h.inheritReadPass(replaced)
-		}
 		if h.branch != nil {
 			h.advanceCache()
 		}

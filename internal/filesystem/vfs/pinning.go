@@ -22,7 +22,7 @@ func (h *fileHandle) advanceCache() {
 	h.hasAdvancedCache = true
 	version := h.getSnapshot().version
 	for _, other := range h.node.handles {
-		if h.sharesCacheWith(other) && !other.pass.isShared() {
+		if h.sharesCacheWith(other) && !other.pass.isUnleased {
 			other.releaseSupersededRead()
 		}
 		switch {

@@ -8,7 +8,7 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// Some readers cannot stay pinned: one that locks must see the updates of a database, and Linux and macOS send the reads of
+// Some readers cannot stay pinned: one that locks must see the updates of a database, and Linux sends the reads of
 // later opens through the same handle. Such a handle still finishes a sequential read in the version with which that began,
 // if a save rewrites the file meanwhile. The functions of this file need node.mu, unless they take a context.
 
@@ -19,9 +19,9 @@ type readPass struct {
 	lastEnd int64
 	// hasUnflushedBytes means that ranges belongs to no version.
 	hasUnflushedBytes bool
-	// isUnleased is set by JoinCache, and isInherited by DataOptions.Replaces.
-	isUnleased, isInherited bool
-	superseded              *supersededRead
+	// isUnleased is set by JoinCache.
+	isUnleased bool
+	superseded *supersededRead
 }
 
 // supersededRead is an unfinished read of a version that a save is rewriting, or has rewritten.
@@ -31,16 +31,14 @@ type supersededRead struct {
 	nextOffset int64
 	writer     *session
 	// isWhole is set once writer has emptied the file or written over half of it. A smaller update is no new save.
-	isWhole, wasEmptied, hasWriterLocked bool
-	// hasRestarted is set once a read of the emptied file has begun at offset 0.
-	hasRestarted bool
+	isWhole bool
+	// hasWriterLocked is set once any client that locks has changed the file since version.
+	hasWriterLocked bool
 }
 
-// isShared reports whether the client sends the reads of several programs through the handle.
-func (p *readPass) isShared() bool { return p.isUnleased || p.isInherited }
-
+// tracksReadPass is false for a handle that may write, whose update of superseded bytes would discard the save.
 func (h *fileHandle) tracksReadPass() bool {
-	return h.isDataStream() && !h.hasWritten && !h.followsAllWrites && (!h.canWrite || h.pass.isInherited)
+	return h.isDataStream() && !h.hasWritten && !h.followsAllWrites && !h.canWrite
 }
 
 // recordPassRead follows a read of the handle's version or session.
@@ -85,7 +83,7 @@ func (h *fileHandle) supersedeReadPass(writer *session, c change, hasWriterLocke
 	written := slices.Clone(writer.evidence.written)
 	written.add(c.Start, c.End)
 	isEmptying := c.isResize && c.End == 0
-	if p.superseded == nil || p.superseded.hasRestarted {
+	if p.superseded == nil {
 		version := h.getCommittedData()
 		isPrefix := len(p.ranges) == 1 && p.ranges[0].start == 0
 		isRewritten := isEmptying || isPrefix && len(written.listGaps(0, p.lastEnd+1)) == 0
@@ -93,11 +91,10 @@ func (h *fileHandle) supersedeReadPass(writer *session, c change, hasWriterLocke
 			return
 		}
 		h.volume.config.Cache.Retain(version.Content)
-		h.releaseSupersededRead()
-		p.superseded = &supersededRead{version: version, nextOffset: p.lastEnd, writer: writer, hasWriterLocked: hasWriterLocked}
+		p.superseded = &supersededRead{version: version, nextOffset: p.lastEnd, writer: writer}
 	}
 	old := p.superseded
-	old.wasEmptied = old.wasEmptied || isEmptying
+	old.hasWriterLocked = old.hasWriterLocked || hasWriterLocked
 	old.isWhole = old.isWhole || isEmptying || old.writer == writer && 2*written.countBytes() > namespace.DataSize(old.version)
 }
 
@@ -107,25 +104,6 @@ func (h *fileHandle) getCommittedData() *record.Version {
 		return h.branch.getCommitted()
 	}
 	return h.getPinnedData()
-}
-
-// inheritReadPass follows the start of h, through which the readers of replaced go on.
-func (h *fileHandle) inheritReadPass(replaced *fileHandle) {
-	if replaced.isClosed || h.session == nil {
-		return
-	}
-	for _, s := range h.session.stream.sessions {
-		if s.isDirty() && replaced.branch == nil {
-			replaced.supersedeReadPass(s, change{isResize: s.hasEmptied}, s.evidence.hasLocked)
-		}
-	}
-	h.pass = replaced.pass
-	h.pass.ranges, h.pass.isInherited = slices.Clone(h.pass.ranges), true
-	if old := h.pass.superseded; old != nil {
-		copied := *old
-		h.pass.superseded = &copied
-		h.volume.config.Cache.Retain(old.version.Content)
-	}
 }
 
 func (h *fileHandle) releaseSupersededRead() {
@@ -144,32 +122,22 @@ func (h *fileHandle) releaseFinishedUpdate() {
 
 // releaseLockedUpdate follows a lock of h, which orders its next reads after the updates of a client that locks.
 func (h *fileHandle) releaseLockedUpdate() {
-	if old := h.pass.superseded; old != nil && old.hasWriterLocked && !old.wasEmptied && !h.canWrite {
+	if old := h.pass.superseded; old != nil && old.hasWriterLocked {
 		h.releaseSupersededRead()
 		h.node.refreshRecords()
 	}
 }
 
-// selectSupersededVersion returns the version that a read at offset continues, or nil for what the handle reads now. After an
-// emptying, it fails a read of a shared handle that may belong to either.
-func (h *fileHandle) selectSupersededVersion(offset int64) (*record.Version, error) {
+// selectSupersededVersion returns the version that a read at offset continues, or nil for what the handle reads now.
+func (h *fileHandle) selectSupersededVersion(offset int64) *record.Version {
 	h.releaseFinishedUpdate()
-	p, old := &h.pass, h.pass.superseded
-	switch {
-	case old == nil:
-		if h.isInvalidated && p.isUnleased && h.branch == nil && offset > 0 && offset == p.lastEnd {
-			return h.getPinnedData(), nil // No client cache holds the newer version.
-		}
-	case offset == old.nextOffset && !old.hasRestarted:
-		return old.version, nil
-	case !old.wasEmptied || !p.isShared() || h.branch == nil || offset == old.nextOffset && old.nextOffset >= namespace.DataSize(old.version):
-		h.releaseSupersededRead()
-	case offset == 0:
-		old.hasRestarted = true
-	case !old.hasRestarted || offset == old.nextOffset && offset != p.lastEnd:
-		return nil, ErrStaleHandle
+	if old := h.pass.superseded; old != nil && offset == old.nextOffset {
+		return old.version
+	} else if old == nil && h.isInvalidated && h.branch == nil && offset > 0 && offset == h.pass.lastEnd {
+		return h.getPinnedData() // No client cache holds the newer version.
 	}
-	return nil, nil
+	h.releaseSupersededRead()
+	return nil
 }
 
 // readSupersededVersion reports whether it has answered the read. That is no load of the handle's present version.
@@ -181,7 +149,7 @@ func (h *fileHandle) readSupersededVersion(ctx context.Context, buffer []byte, o
 		file.mu.Unlock()
 		return 0, false, nil
 	}
-	version, err := h.selectSupersededVersion(offset)
+	version := h.selectSupersededVersion(offset)
 	old := h.pass.superseded
 	if version != nil && h.branch == nil && !h.isInvalidated && version == h.getPinnedData() {
 		version = nil // It is an ordinary read.
@@ -191,7 +159,7 @@ func (h *fileHandle) readSupersededVersion(ctx context.Context, buffer []byte, o
 	file.refreshRecords()
 	file.mu.Unlock()
 	if version == nil {
-		return 0, err != nil, err
+		return 0, false, nil
 	}
 	defer contents.Release(version.Content)
 	if count, err = h.volume.readVersion(ctx, version, "", buffer, offset); err != nil {

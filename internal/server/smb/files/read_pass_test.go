@@ -34,7 +34,7 @@ func (f testFile) readAt(offset, length int) string {
 
 // TestSequentialReadHasOneVersion interleaves a reader that cannot stay pinned with the requests of a whole save.
 func TestSequentialReadHasOneVersion(t *testing.T) {
-	readerKinds := []string{"unleased Linux", "macOS", "lasting lock", "lock for each part"}
+	readerKinds := []string{"unleased Linux", "lasting lock", "lock for each part"}
 	for seed := range 200 {
 		kind, random := readerKinds[seed%len(readerKinds)], rand.New(rand.NewPCG(uint64(seed), 0))
 		t.Run(fmt.Sprintf("seed %d, %s", seed, kind), func(t *testing.T) {
@@ -48,9 +48,6 @@ func TestSequentialReadHasOneVersion(t *testing.T) {
 				case "unleased Linux":
 					reader = alice.open("plan.dwg", asUnleasedLinux(security.GenericRead, dispositionOpen))
 					steps = append(steps, func() { writer = alice.open("plan.dwg", asUnleasedLinux(security.GenericWrite, dispositionOpen)) })
-				case "macOS":
-					alice.announceMacOS()
-					reader = alice.open("plan.dwg", forReading.withLease(1))
 				default:
 					reader = alice.open("plan.dwg", forReading)
 					reader.lockUnusedByte(1<<30, lockShared)
@@ -72,7 +69,7 @@ func TestSequentialReadHasOneVersion(t *testing.T) {
 				steps = append(steps, func() { writer.close() })
 
 				partLength := 5 + random.IntN(20)
-				content, isUpgraded := reader.readAt(0, partLength), kind != "macOS"
+				content := reader.readAt(0, partLength)
 				for part := content; part != ""; content += part {
 					stepCount := random.IntN(len(steps) + 1)
 					if len(content)+partLength >= len(previous) {
@@ -81,9 +78,7 @@ func TestSequentialReadHasOneVersion(t *testing.T) {
 					for _, step := range steps[:stepCount] {
 						step()
 					}
-					if steps = steps[stepCount:]; !isUpgraded && random.IntN(2) == 0 {
-						reader, isUpgraded = reader.upgradeAccess(), true
-					} else if kind == "lock for each part" {
+					if steps = steps[stepCount:]; kind == "lock for each part" {
 						reader.lockUnusedByte(1<<30, lockShared)
 					}
 					part = reader.readAt(len(content), partLength)
@@ -96,22 +91,6 @@ func TestSequentialReadHasOneVersion(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestUnleasedReaderFailsIfReadMayContinueEitherVersion(t *testing.T) {
-	runOneSite(t, func(t *testing.T, alice, _ *testClient) {
-		alice.save("plan.dwg", "11111111")
-		reader := alice.open("plan.dwg", asUnleasedLinux(security.GenericRead, dispositionOpen))
-		reader.readAt(0, 2)
-		writer := alice.open("plan.dwg", asUnleasedLinux(security.GenericWrite, dispositionOverwriteIf))
-		writer.write("22222222")
-		writer.close()
-		_, status := reader.tryReadAt(5, 2)
-		require.Equal(t, wire.StatusFileInvalid, status, "a seek of the earlier program")
-		reader.requireRead("22222222")
-		_, status = reader.tryReadAt(2, 2)
-		require.Equal(t, wire.StatusFileInvalid, status, "the earlier program's next read, after a later program's")
-	})
 }
 
 func TestUnleasedReaderFinishesBesideWriterOfNewerVersion(t *testing.T) {
