@@ -203,7 +203,7 @@ func (r *Reconciliation) SaveOverEntry(entry *record.Entry, combined *record.Ver
 
 // RecoverDirectory returns nil if the directory id exists in the feed. Otherwise it returns the
 // pending make of id, and stages one in the root if the journal or a restored bucket lacks the original. That has the
-// access rights of its first file, and a report.
+// access rights of its first file or subdirectory, and a report.
 func (r *Reconciliation) RecoverDirectory(id uint64) (*record.Change, error) {
 	directory, err := r.replica.config.Index.GetDirectory(id)
 	if directory != nil || err != nil {
@@ -215,16 +215,22 @@ func (r *Reconciliation) RecoverDirectory(id uint64) (*record.Change, error) {
 	if err := r.RequireScope(AllDirectories); err != nil {
 		return nil, err
 	}
-	var first *record.Version
-	r.replica.pending.queues.visitDirectory(id, "", func(_ namespace.Key, queue []*record.Change) bool {
-		first = namespace.GetLastLive(queue[len(queue)-1].GetFile().Version)
-		return first == nil
+	var descriptor []byte
+	var user string
+	r.replica.pending.visitAll(func(change pendingChange) bool {
+		if operation := change.GetDirectoryOperation(); operation.GetParentId() == id {
+			child, _ := r.replica.getDirectory(operation.DirectoryId) // After an error, the next child is used.
+			descriptor, user = child.GetMetadata().GetSecurityDescriptor(), operation.User
+		} else if file := change.GetFile(); file.GetDirectoryId() == id {
+			descriptor, user = namespace.GetLastLive(file.Version).GetMetadata().GetSecurityDescriptor(), file.Version.User
+		}
+		return len(descriptor) == 0
 	})
 	name := fmt.Sprintf("recovered %016x", id)
-	r.stageMake(id, namespace.RootID, name, &record.Metadata{SecurityDescriptor: first.GetMetadata().GetSecurityDescriptor()}, "")
+	r.stageMake(id, namespace.RootID, name, &record.Metadata{SecurityDescriptor: descriptor}, "")
 	makeChange := r.changes[len(r.changes)-1]
 	r.Report(&record.Report{
-		Id: id, Kind: record.Report_KIND_VOID_MOVE, User: first.GetUser(), DirectoryId: namespace.RootID, Name: name,
+		Id: id, Kind: record.Report_KIND_VOID_MOVE, User: user, DirectoryId: namespace.RootID, Name: name,
 		Detail: "files were saved in a directory whose path is unknown, so they are here; move them, and check their access rights",
 	})
 	return makeChange, nil
