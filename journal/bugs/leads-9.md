@@ -9,5 +9,5 @@
 - **Tests:** `TestAbortUndoesUpdateBesideSecondWriter`, `TestTwoAbortsLeaveWritesOfThirdWriter`, `TestIrreversibleAbortFailsSecondWriter`, `TestOnlyCloseCompletesOverwrite`, and `test/regression/run.py leads-9`.
 - **Costs and limits:** The writes stay where undoing them would damage a shared database or log: another writer has read them, appended behind them or set the size, or their handle has released a lock. Beyond 256 KiB of overlap, all writers are rolled back and get an error, unless one of them locks.
 - **Still open:** `test/regression/interrupted_saves/aborted_update_stays_after_another_writer_reads.py` shows that limit, as an expected failure.
-- **Third fix:** If the aborted writes run from offset 0 over more than half of the file, but not all of it, a writer without locks that has built on them gets an error, and its content is a cut-off save. `TestAbortedHalfSaveFailsWriterThatHasMergedIt` failed before.
-  The cost is that error. With exactly half, as in the open script, the rule failed the case `database` of `TestAbortUndoesUpdateBesideSecondWriter`, which sends the same requests. A device that first writes after the abort still saves them.
+- **Built and undone:** Failing a writer without locks that has built on aborted writes from offset 0 over more than half of the file. It refused a connected colleague's append ([handles4-5](handles4-5.md)).
+  With exactly half, as in the open script, it also failed the case `database` of `TestAbortUndoesUpdateBesideSecondWriter`, which sends the same requests.

@@ -6,5 +6,5 @@
 - **Fix:** A session records that its device has released every lock that guarded its writes. If another locking session has merged all of them, and they change at most half of the file, the end of the handle saves them.
 - **Cost and limits:** None measured. An update that the lost device has continued, or that a restart has lost, is still saved only by the other device's next write.
 - **Test:** `test/regression/run.py saves9-10`, which failed before, and `TestLostWriterSavesOnlyFinishedUpdateThatAnotherHasMerged`.
-- **Second fix:** Such an update is flushed before its device's next change, which costs a draft for that turn; its time was not measured. The case `next update` of that test covers it.
-  `restarts/restart_reverts_merged_update_of_lost_writer.py` shows the rest, as an expected failure.
+- **Built and undone:** Flushing such an update before its device's next change. That made a version of every turn, and published half of a locked record ([handles4-9](handles4-9.md)).
+- **Expected failure:** `restarts/restart_reverts_merged_update_of_lost_writer.py`.

@@ -44,7 +44,7 @@ type branch struct {
 	flushedChange dataChange
 	// flushedOverwriter is set while the draft contains an overwrite by that client.
 	flushedOverwriter *Client
-	// unreadEmptying is flushed from CloseBeforeOverwrite until an open of the data that is no overwrite.
+	// unreadEmptying is flushed from CloseBeforeOverwrite until another device gets its size, or an open that is no overwrite its data.
 	unreadEmptying *record.Draft
 	// hasDelayedAppend is set while the draft contains a commit with isDelayedAppend.
 	hasDelayedAppend bool
@@ -145,6 +145,9 @@ func (b *branch) querySize(name string, client Client) (int64, *session) {
 // describe returns the file as client sees it. Without a session it reads no unflushed writes, so it gets neither
 // their size nor their times.
 func (b *branch) describe(shown *record.Version, client Client) Info {
+	if b.unreadEmptying != nil && b.flushed != nil && !b.flushedBy.client.isSameDevice(client) {
+		b.unreadEmptying = nil
+	}
 	name, metadata := b.node.name, b.metadata
 	if !b.isNew && namespace.IsLive(shown) && merge.IsSameDocument(shown.Metadata, b.base.version.Metadata) {
 		if name, metadata = shown.Name, shown.Metadata; b.flushed != nil {

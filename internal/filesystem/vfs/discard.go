@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/storage/record"
@@ -35,31 +34,7 @@ func (h *fileHandle) saveOnAbort(ctx context.Context) error {
 		return errors.Join(heldErr, h.saveOnClose(ctx))
 	}
 	err := h.keepCutOffSave(ctx, "the client disconnected with")
-	for _, follower := range h.listFollowersOfHalfSave() {
-		err = errors.Join(err, follower.keepCutOffSave(ctx, "a colleague's save was cut off beside"), follower.discardWrites(ctx, ErrIncompleteSave))
-	}
 	return errors.Join(heldErr, err, h.discardWrites(ctx, ErrIncompleteSave), h.volume.sync(ctx))
-}
-
-// listFollowersOfHalfSave returns a writer of each session without locks whose flush would save unflushed writes through h,
-// if those are an unfinished save in place: one run from offset 0 over more than half of the data, but not all of it.
-func (h *fileHandle) listFollowersOfHalfSave() (followers []*fileHandle) {
-	h.node.mu.Lock()
-	defer h.node.mu.Unlock()
-	s, b := h.session, h.branch
-	written, size := s.evidence.written, namespace.DataSize(b.getCommitted())
-	isHalfSave := len(written) == 1 && written[0].start == 0 && written[0].end < size && !conflict.KeepsOtherBytes(size-written[0].end, size)
-	if !isHalfSave || !h.isDataStream() || s.hasEmptied || s.isUpdateFinished {
-		return nil
-	}
-	for _, other := range s.stream.sessions {
-		if other != s && other.isDirty() && !other.evidence.hasLocked && other.state.HasUnflushedWritesOf(s.state) {
-			if index := slices.IndexFunc(other.writers, func(writer *fileHandle) bool { return writer.session == other }); index >= 0 {
-				followers = append(followers, other.writers[index])
-			}
-		}
-	}
-	return followers
 }
 
 // keepCutOffSave journals the file with the unflushed changes of the handle's session for an administrator.

@@ -161,21 +161,3 @@ func (h *fileHandle) recordFinishedUpdate(released *exclusion) {
 func (s *session) hasMergedUpdate() bool {
 	return s.isDirty() && s.isUpdateFinished && !s.hasEmptied && s.getFailure() == nil && s.state.IsMergedByLockingSession()
 }
-
-// flushMergedUpdate precedes a change, so that the loss of h discards only the update which that begins. The caller holds no lock.
-func (h *fileHandle) flushMergedUpdate() {
-	isDue := func() bool {
-		h.node.mu.Lock()
-		defer h.node.mu.Unlock()
-		return h.session.hasMergedUpdate()
-	}
-	if !isDue() {
-		return
-	}
-	_ = h.runExclusive(context.Background(), func() error { // The next flush or close gets the same error.
-		if !isDue() {
-			return nil
-		}
-		return h.session.commitWrites(context.Background(), commitAsDraft)
-	})
-}

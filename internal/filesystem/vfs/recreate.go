@@ -174,6 +174,11 @@ func (v *Volume) restoreDurably(ctx context.Context, deleted *record.Draft) erro
 // restoreDeleted saves the version of deleted again, unless another site has changed the name since.
 func (t *transaction) restoreDeleted(deleted *record.Draft) error {
 	key := namespace.NewKey(t.ResolveDirectoryID(deleted.DirectoryId), deleted.Version.Name)
+	if deleted.IsRecreateRefused { // No new file has kept the directory from its removal.
+		if directory, err := t.GetDirectory(key.DirectoryID); directory == nil {
+			return err
+		}
+	}
 	shown, err := t.Lookup(key)
 	isLastContent := namespace.GetDataID(shown.Version.GetReplaced()) == deleted.Version.DataId
 	if err != nil || shown.IsLive() || !isLastContent || shown.Version.Site != t.volume.config.Replica.Site() {

@@ -52,7 +52,7 @@ func (t *transaction) recordRefusedSave(deleted *deletedFile) error {
 	}
 	undo := t.volume.planUndo(deleted)
 	defer t.volume.config.Cache.Release(undo.Version.Content)
-	undo.Version.Metadata, deleted.undoID = metadata, undo.Id
+	undo.Version.Metadata, undo.IsRecreateRefused, deleted.undoID = metadata, true, undo.Id
 	t.putRecord(makeLocalKey(deletedTable, undo.Id), undo)
 	return nil
 }

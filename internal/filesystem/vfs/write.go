@@ -161,7 +161,6 @@ func (h *fileHandle) writeRange(ctx context.Context, offset, length int64, data 
 		return nil
 	}
 	h.flushEarlierTransactions()
-	h.flushMergedUpdate()
 	c := newWrite(offset, length)
 	return h.modify(c, func(*session) error {
 		h.pinFollowersBeforeRewrite(ctx, offset, data)
@@ -218,7 +217,6 @@ func (h *fileHandle) Truncate(ctx context.Context, size int64) error {
 		return err
 	}
 	h.flushEarlierTransactions()
-	h.flushMergedUpdate()
 	return h.modify(newResize(size), func(*session) error {
 		if err := h.checkGrowth(size); err != nil {
 			return err

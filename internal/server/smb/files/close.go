@@ -214,7 +214,7 @@ func (s *Server) closeHandle(o *open, work closeWork) error {
 	closeHandle := o.handle.Close
 	if file := getFileHandle(o.handle); file != nil && work.isIncidental {
 		closeHandle = file.CloseDeferred
-	} else if closer, isFile := o.handle.(vfs.EmptyingCloser); isFile && o.hasLinuxCache() && o.hasEmptied.Load() && work.removed == nil {
+	} else if closer, isFile := o.handle.(vfs.EmptyingCloser); isFile && o.hasLinuxCache() && o.mayPrecedeOverwrite.Load() && work.removed == nil {
 		closeHandle = closer.CloseBeforeOverwrite
 	}
 	if work.removed != nil || !o.hasUnreportedWrite.Load() {

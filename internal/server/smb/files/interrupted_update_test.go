@@ -108,13 +108,11 @@ func TestLostWriterSavesOnlyFinishedUpdateThatAnotherHasMerged(t *testing.T) {
 	for name, test := range map[string]struct {
 		update, expected                string
 		keepsLock, isUnread, writesMore bool
-		beginsNextUpdate                bool
 	}{
 		"finished and read": {update: "A", expected: "A1"},
 		"not read":          {update: "A", isUnread: true, expected: "v1"},
 		"under its lock":    {update: "A", keepsLock: true, expected: "v1"},
 		"continued":         {update: "A", writesMore: true, expected: "v1"},
-		"next update":       {update: "A", beginsNextUpdate: true, expected: "A1"},
 		"whole file":        {update: "AA", expected: "v1"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -131,10 +129,6 @@ func TestLostWriterSavesOnlyFinishedUpdateThatAnotherHasMerged(t *testing.T) {
 				if !test.isUnread {
 					second.lockUnusedByte(lockOffset+1, lockExclusive)
 					_, _ = second.tryRead()
-				}
-				if test.beginsNextUpdate {
-					first.lockUnusedByte(lockOffset, lockExclusive)
-					alice.requireStatus(first.tryWriteAtOffset("B", 1), wire.StatusSuccess)
 				}
 				alice.session.End(EndConnectionLost)
 				second.close()

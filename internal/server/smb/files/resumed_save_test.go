@@ -138,25 +138,6 @@ func TestSaveInPlaceFailsUntilWriteRefusedByLockIsRepeated(t *testing.T) {
 	}
 }
 
-func TestAbortedHalfSaveFailsWriterThatHasMergedIt(t *testing.T) {
-	for half, expected := range map[string]string{"AAAAA": "00000000", "AAAAAAA": "00000000", "AAAA": "AAAA000B", "AAAAAAAA": "AAAAAAAB"} {
-		t.Run(half, func(t *testing.T) {
-			runTwoSites(t, func(t *testing.T, alice, bob, remote *testClient) {
-				alice.save("plan.dwg", "00000000")
-				first, second := alice.open("plan.dwg", forEditing), bob.open("plan.dwg", forEditing)
-				first.write(half)
-				second.requireRead(half + "00000000"[len(half):])
-				bob.requireStatus(second.tryWriteAtOffset("B", 7), wire.StatusSuccess)
-				alice.session.End(EndConnectionLost)
-				_, status := second.execute(wire.CommandClose, newBody(wire.CommandClose, second.id))
-				require.Equal(t, expected != "00000000", status == wire.StatusSuccess)
-				waitForSynchronization()
-				remote.requireContent("plan.dwg", expected)
-			})
-		})
-	}
-}
-
 func TestIncompleteOverwriteOfReconnectedLinuxIsReported(t *testing.T) {
 	for name, test := range map[string]struct {
 		offset                 uint64
@@ -183,4 +164,17 @@ func TestIncompleteOverwriteOfReconnectedLinuxIsReported(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNewSaveEndsComparisonWithCutOffSave(t *testing.T) {
+	runTwoSites(t, func(_ *testing.T, alice, bob, _ *testClient) {
+		rows := strings.Repeat("N", 40)
+		alice.open("plan.dwg", forOverwriting).write("v2" + rows)
+		alice.session.End(EndConnectionLost)
+		time.Sleep(time.Second)
+		alice.connect(defaultShare)
+		alice.save("plan.dwg", "v3")
+		alice.requireStatus(alice.tryAppend("plan.dwg", rows, 2), wire.StatusSuccess)
+		bob.requireContent("plan.dwg", "v3"+rows)
+	})
 }

@@ -93,6 +93,7 @@ func (s *Server) setBasic(request *Request, o *open, input []byte) wire.Status {
 		}
 		if value > 0 {
 			*times[index] = &value
+			o.mayPrecedeOverwrite.Store(false)
 			filter |= timeFilter
 		}
 		if times[index] == &update.ChangeTime && value != 0 {
@@ -197,6 +198,7 @@ func (s *Server) setEndOfFile(request *Request, o *open, input []byte) wire.Stat
 	if size == 0 {
 		kind = changeToEmpty
 		o.hasEmptied.Store(true)
+		o.mayPrecedeOverwrite.Store(true)
 	}
 	request.Exchange.PrepareToBlock()
 	return s.changeData(request.Context, o, kind, func() error { return o.handle.Truncate(request.Context, int64(size)) })
