@@ -7,3 +7,4 @@
 - **Wrong guess:** That the file system could refuse it. The SMB server answers a rename to the same path itself.
 - **Second fix:** Documents with a name like `E2024001` are [no longer exchanged](history-2.md), and the script passes.
 - **Open:** Both errors, for a name like `save1.tmp`: `renames/exchanged_temporary_files_fail_file_manager.py`. The exchange is worth it: of 72 racing saves through one temporary name, 9e351ba gave 17 another document's content and failed 12, and now none gets wrong content.
+- **Trace:** The move fails if the device's own file goes first. The conflict name then no longer exists. Keeping it would give a file a name that no listing shows; that was not built.

@@ -29,3 +29,6 @@
 Then all 400 passed. Eight are kept. Their goroutines race, so a seed does not fail in every run without the fixes.
 
 `feed/rename_in_bulk_overtakes_losing_rename.py` is the expected failure for what remains.
+
+**Failed attempt:** A rename's destination waited for the earlier destinations too. The expected failure then passed, but renames to backups became serial: on the slow store of [order-3](order-3.md), two styles went from 34 and 43 s to 79 and 62 s.
+A run that included the 300 renames of `directory_order.txt` was stopped after 200 s. The change was undone.

@@ -134,6 +134,9 @@ func (u *upload) deferReplacedHistory(r *replica.Reconciliation, removal *record
 		}
 		key := replica.GetKey(file)
 		queue := r.GetQueue(key)
+		if !slices.ContainsFunc(queue, isLargeSave) {
+			continue
+		}
 		entry, err := r.GetEntry(key)
 		if err != nil {
 			return isDeferred, err
@@ -141,7 +144,7 @@ func (u *upload) deferReplacedHistory(r *replica.Reconciliation, removal *record
 		saves := queue[:len(queue)-1]
 		isOtherChange := func(change *record.Change) bool { return !isSave(change) || u.scheduler.hasDependents(change) }
 		isPlainDelete := queue[len(saves)] == tombstone && !file.IsRenameSource && !slices.ContainsFunc(saves, isOtherChange) && r.IsIndependent(queue)
-		if !isPlainDelete || !namespace.IsLive(entry.GetVersion()) || r.HasRace(queue) || !slices.ContainsFunc(saves, isLargeSave) {
+		if !isPlainDelete || !namespace.IsLive(entry.GetVersion()) || r.HasRace(queue) {
 			continue
 		}
 		r.DeferHistory(queue)
