@@ -13,12 +13,9 @@
 
 - **Fix:** That mkdir merges with the old directory too, which is then renamed.
 - **Cost:** Other offices show the old spelling for one more round trip, and a racing rename is reported as void.
-- **Remains:** See below. `directories/directory_with_other_rights_waits_for_replaced_file.py` is an expected failure.
+- **Remains:** A directory with other rights or attributes still waits. `directories/directory_with_other_rights_waits_for_replaced_file.py` is an expected failure.
 - **Test:** `TestRespelledDirectoryDoesNotWaitForTheHistoryOfAReplacedFile`, which failed without the fix.
 
 ## Other rights
 
-- **Fix:** If something waits for the removal, the delete of a stored file goes ahead of its large unstored saves, which reach the history afterwards (`deferReplacedHistory`).
-- **Cost:** Their upload starts again.
-- **Remains:** A save whose packs have all been sent, but are not confirmed, has an attempt. That put may still win, so the delete waits. The expected failure has that case: the store refuses the packs.
-- **Test:** `TestDirectoryWithOtherRightsDoesNotWaitForAnUnsentReplacement`, which failed without the fix.
+- **Failed attempt:** The delete of a stored file went ahead of its large unstored saves, which reached the history afterwards. That helped only before the save had an attempt, so the expected failure stayed. It also caused [tree4-6](tree4-6.md), and was undone.

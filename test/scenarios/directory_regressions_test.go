@@ -149,16 +149,20 @@ func TestChangeOfAnEarlyOutcomeDelaysNoOtherFile(t *testing.T) {
 	})
 }
 
-// The large save has no attempt, as in an upload that has not sent its last pack.
-func TestDirectoryWithOtherRightsDoesNotWaitForAnUnsentReplacement(t *testing.T) {
+func TestMovingSiteRestoresATreeWhoseRestoreIsNeverStored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, false)
-		allowPacks := refusePackPuts(c)
-		c.runScript("B mkdir p; B write p/scan v1; sync; B partition; B crash; B wait-ready; B write p/scan scan*3000000; B delete-tree p")
-		c.runScript("B mkdir p restricted; B.colleague write p/f b; B heal; wait 30s; A read p/f => b; A list p => f")
-		require.NotZero(t, c.gateways[1].site.Replica.Statistics().PendingCount, "the history of p/scan is pending")
-		c.runScript("B crash")
-		allowPacks()
-		c.runScript("tree => p/f=b")
+		var refusesEntries atomic.Bool
+		c.gateways[1].restartWithRefusals(func(key string, isPut bool) error {
+			if isPut && refusesEntries.Load() && strings.Contains(key, "entries/") {
+				return errLinkDown
+			}
+			return nil
+		})
+		c.runScript("A mkdir p; share p/f v1; A partition; A rename p kept; B delete-tree p; wait 15s")
+		refusesEntries.Store(true)
+		c.runScript("A heal; wait 30s; C read kept/f => v1")
+		refusesEntries.Store(false)
+		c.runScript("tree => kept/f=v1; reports => VOID_MOVE")
 	})
 }

@@ -608,14 +608,15 @@ func (v *Volume) listFormerChildIDs(directoryID uint64, startTime int64) (childI
 }
 
 // reportRestoredTree reports the restore of what user has deleted beneath directoryID, unless isReported is set, and sets that.
+// The report replaces the one that makes the moving gateway restore the tree, so it follows the restored files.
 func (t *transaction) reportRestoredTree(user string, directoryID uint64, isReported *bool) error {
 	directory, err := t.GetRemovedDirectory(directoryID)
 	if err == nil && !*isReported {
 		t.onCommit(func() { *isReported = true })
-		t.Report(&record.Report{
+		return t.ReportAfterTree(&record.Report{
 			Id: directory.LastMoveId, Kind: record.Report_KIND_VOID_MOVE, User: user, DirectoryId: directory.ParentId, Name: directory.Name,
 			Detail: "directory was deleted while another site moved it, so it has come back under this name with what was deleted in it",
-		})
+		}, directoryID)
 	}
 	return err
 }
@@ -634,7 +635,7 @@ func (t *transaction) restoreReplaced(key namespace.Key, tombstone *record.Versi
 // restoreDeletedTree undoes the deletes beneath directoryID that client has made since startTime, except those that the
 // feed had at moverPosition: the site that has moved the directory had seen these.
 func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime int64, moverPosition uint64) error {
-	isReported := false
+	var isReported, hasRestoredFile bool
 	report := func(t *transaction) error { return t.reportRestoredTree(client.User, directoryID, &isReported) }
 	restoreTime := v.now()
 	earlierTime, areFilesRestored := v.restoredTreeIDs.LoadAndDelete(directoryID)
@@ -654,7 +655,8 @@ func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime
 			if err != nil || wasSeen || wasNeverStored || t.IsRemovedByMover(key.DirectoryID, directoryID, moverPosition) {
 				return err
 			}
-			return errors.Join(t.restoreReplaced(key, shown.Version), report(t))
+			t.onCommit(func() { hasRestoredFile = true })
+			return t.restoreReplaced(key, shown.Version)
 		})
 	}
 	var restoreDirectory func(id uint64) error
@@ -679,6 +681,11 @@ func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime
 	}
 	if !areFilesRestored { // A second pass could not tell the files that were never stored.
 		if err := v.visitDeletedTree(client, directoryID, startTime, restoreFile); err != nil {
+			return err
+		}
+	}
+	if hasRestoredFile {
+		if err := v.update(report); err != nil {
 			return err
 		}
 	}

@@ -122,7 +122,7 @@ func (r *Reconciliation) ReleaseRemoval(change *record.Change, isSlow func(queue
 		if err != nil {
 			return err
 		}
-		if getLastID(queue) != id || namespace.IsLive(entry.GetVersion()) || isNewHead(entry, queue) || !r.IsIndependent(queue) || !isSlow(queue) {
+		if getLastID(queue) != id || namespace.IsLive(entry.GetVersion()) || isNewHead(entry, queue) || !r.isIndependent(queue) || !isSlow(queue) {
 			continue
 		}
 		for _, member := range queue {
@@ -138,8 +138,8 @@ func (r *Reconciliation) ReleaseRemoval(change *record.Change, isSlow func(queue
 	return nil
 }
 
-// IsIndependent reports whether queue has no attempt, no conflict copy and no pending prerequisite.
-func (v *View) IsIndependent(queue []*record.Change) bool {
+// isIndependent reports whether queue has no attempt, no conflict copy and no pending prerequisite.
+func (v *View) isIndependent(queue []*record.Change) bool {
 	return !slices.ContainsFunc(queue, func(change *record.Change) bool {
 		isPending := func(id uint64) bool { return v.GetChange(id) != nil }
 		return change.GetFile().Attempt != nil || change.GetFile().IsConflictCopy || slices.ContainsFunc(change.PrerequisiteIds, isPending)
@@ -163,11 +163,4 @@ func (r *Reconciliation) reportDisplacedMake(change *record.Change, created *rec
 			Detail: fmt.Sprintf("directory was made as %q, while another site changed the deleted directory of that name", operation.Name),
 		})
 	}
-}
-
-// DeferHistory supersedes the saves of queue, which ends with their delete. That gets their base.
-func (r *Reconciliation) DeferHistory(queue []*record.Change) {
-	last := len(queue) - 1
-	inheritBase(r.Modify(queue[last]).GetFile(), queue[0].GetFile())
-	r.Supersede(queue[:last])
 }

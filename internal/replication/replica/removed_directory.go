@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"sitefs/internal/filesystem/namespace"
@@ -118,4 +119,12 @@ func (t *Transaction) ReviveDirectory(id uint64, user string) {
 		Metadata: &record.Metadata{FileId: childID}, User: user, NeverMerge: true,
 	}, getLastID(t.replica.pending.operations[id]))
 	t.stageOperation(&record.DirectoryOperation{Kind: record.DirectoryOperation_KIND_REMOVE, DirectoryId: childID, User: user}, getLastID(t.changes))
+}
+
+// ReportAfterTree is Report for a record that is published only once the pending file changes beneath directoryID are stored.
+func (t *Transaction) ReportAfterTree(report *record.Report, directoryID uint64) error {
+	changeIDs, err := t.listLastChangeIDsBeneath(directoryID, math.MaxUint64, math.MaxInt)
+	t.Report(report)
+	t.changes[len(t.changes)-1].PrerequisiteIds = changeIDs[max(0, len(changeIDs)-maxSwapFileCount):] // The latest are stored last.
+	return err
 }

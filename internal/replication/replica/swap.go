@@ -41,25 +41,35 @@ func (t *Transaction) delaySwap(id uint64, key namespace.Key) error {
 	if !t.IsMoveAside(aside) || aside.GetDirectoryOperation().DirectoryId == id {
 		return nil
 	}
-	var fileIDs []uint64
-	for directoryID, exists := pending.findOccupiedDirectory(0); exists; directoryID, exists = pending.findOccupiedDirectory(directoryID + 1) {
-		isBeneath, err := t.HasAncestor(directoryID, func(ancestorID uint64) bool { return ancestorID == id })
-		if err != nil {
-			return err
-		}
-		pending.queues.visitDirectory(directoryID, "", func(_ namespace.Key, queue []*record.Change) bool {
-			if lastID := getLastID(queue); isBeneath && lastID < aside.Id { // A change waits only for earlier ones.
-				fileIDs = append(fileIDs, lastID)
-			}
-			return isBeneath && len(fileIDs) <= maxSwapFileCount
-		})
+	fileIDs, err := t.listLastChangeIDsBeneath(id, aside.Id, maxSwapFileCount) // A change waits only for earlier ones.
+	if err != nil {
+		return err
 	}
 	if len(fileIDs) > 0 && len(fileIDs) <= maxSwapFileCount {
-		slices.Sort(fileIDs)
 		modified := t.Modify(aside)
 		modified.PrerequisiteIds = append(modified.PrerequisiteIds, fileIDs...)
 	}
 	return nil
+}
+
+// listLastChangeIDsBeneath returns, sorted, the last change of each queue beneath rootID whose ID is below endID. It leaves each
+// directory once it has more than maxCount.
+func (t *Transaction) listLastChangeIDsBeneath(rootID, endID uint64, maxCount int) (changeIDs []uint64, err error) {
+	pending := t.replica.pending
+	for directoryID, exists := pending.findOccupiedDirectory(0); exists; directoryID, exists = pending.findOccupiedDirectory(directoryID + 1) {
+		isBeneath, err := t.HasAncestor(directoryID, func(ancestorID uint64) bool { return ancestorID == rootID })
+		if err != nil {
+			return nil, err
+		}
+		pending.queues.visitDirectory(directoryID, "", func(_ namespace.Key, queue []*record.Change) bool {
+			if lastID := getLastID(queue); isBeneath && lastID < endID {
+				changeIDs = append(changeIDs, lastID)
+			}
+			return isBeneath && len(changeIDs) <= maxCount
+		})
+	}
+	slices.Sort(changeIDs)
+	return changeIDs, nil
 }
 
 // listMovesAside returns the pending changes that move directoryID or an ancestor aside.

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -114,44 +113,9 @@ func (u *upload) planWaitingRemoval(r *replica.Reconciliation, change *record.Ch
 	if !isDue {
 		return nil
 	}
-	if u.scheduler.hasDependents(change) {
-		if isDeferred, err := u.deferReplacedHistory(r, change); isDeferred || err != nil {
-			return err
-		}
-	}
 	return r.ReleaseRemoval(change, func(queue []*record.Change) bool {
 		return slices.ContainsFunc(queue, isLargeSave) && countFitting(queue) == len(queue)
 	})
-}
-
-// deferReplacedHistory lets the deletes of stored files that removal waits for be stored before their large unstored saves, which
-// reach the history afterwards. It reports whether there were any.
-func (u *upload) deferReplacedHistory(r *replica.Reconciliation, removal *record.Change) (isDeferred bool, err error) {
-	for _, tombstone := range listPendingPrerequisites(r, []*record.Change{removal}) {
-		file := tombstone.GetFile()
-		if file == nil || file.IsSuperseded || !file.Version.IsTombstone {
-			continue
-		}
-		key := replica.GetKey(file)
-		queue := r.GetQueue(key)
-		if !slices.ContainsFunc(queue, isLargeSave) {
-			continue
-		}
-		entry, err := r.GetEntry(key)
-		if err != nil {
-			return isDeferred, err
-		}
-		saves := queue[:len(queue)-1]
-		isOtherChange := func(change *record.Change) bool { return !isSave(change) || u.scheduler.hasDependents(change) }
-		isPlainDelete := queue[len(saves)] == tombstone && !file.IsRenameSource && !slices.ContainsFunc(saves, isOtherChange) && r.IsIndependent(queue)
-		if !isPlainDelete || !namespace.IsLive(entry.GetVersion()) || r.HasRace(queue) {
-			continue
-		}
-		r.DeferHistory(queue)
-		r.OnCommit(func() { u.scheduler.OnHeadChanged(key, false) }) // It cancels the transfer that occupies the name's task.
-		isDeferred = true
-	}
-	return isDeferred, nil
 }
 
 // listPipelined returns first and the directory operations that wait only for it or for each other. The
