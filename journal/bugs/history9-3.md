@@ -6,3 +6,4 @@
 - **Fix:** If every byte of it is cached, it is uploaded from the cache (`cache/prepare.go`).
 - **Cost:** That upload.
 - **Tests:** `TestCopyOfADeletedVersionIsStoredFromTheCache`, and `collection/copy_of_collected_version_is_lost.py`, which the tester saw fail.
+- **Changed test:** `TestCachedManifestOfACollectedVersionIsNotReused` demanded the error. It now demands a manifest of the same bytes whose packs are new and exist.

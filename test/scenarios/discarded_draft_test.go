@@ -58,3 +58,15 @@ func TestFormerPrimaryDeletesThePublishedJournalOfItsCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestStreamOfAPublishedNewFileOutlastsTheDeleteOfItsWriter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, true)
+		beginSplit := startPairMember(c)
+		c.runScript("A open-exclusive h f create; A write-at h 0 ab23456789; A flush h; A back-up; A partition")
+		beginSplit()
+		c.runScript("wait 1s; A delete f; A close h; wait 10m")
+		publishFromBackup(c, "B write f:comment tagged")
+		c.runScript("wait 5s; sync; B read f:comment => tagged")
+	})
+}

@@ -98,7 +98,7 @@ type discardedDraftSet struct {
 	localKeys [][]byte
 	// lastTime is that of the last delete.
 	lastTime int64
-	// published is the version of the name if it has the data of one of them, which deleter has deleted.
+	// published is the version of the name if it is a state of one of them, which deleter has deleted.
 	published *record.Version
 	deleter   string
 }
@@ -107,7 +107,10 @@ func findDiscardedDrafts(view *replica.View, key namespace.Key) (found discarded
 	shown, lookupErr := view.Lookup(key)
 	err = scanRecords(view, makeLocalKey(discardedDraftTable, key.DirectoryID, key.Name), func(localKey []byte, draft *record.Draft) {
 		found.localKeys, found.lastTime = append(found.localKeys, slices.Clone(localKey)), max(found.lastTime, draft.Version.GetSaveTime())
-		if namespace.HasDraftData(shown.Version, append(slices.Clone(draft.EarlierSeriesIds), draft.Version.GetSaveId())) {
+		lastSaveIDs := append(slices.Clone(draft.EarlierSeriesIds), draft.Version.GetSaveId())
+		// A later save, as of a named stream, keeps the data ID but has a save ID outside of the series.
+		isUnchanged := namespace.HasDraftData(&record.Version{SaveId: shown.Version.GetSaveId()}, lastSaveIDs)
+		if isUnchanged && namespace.HasDraftData(shown.Version, lastSaveIDs) {
 			found.published, found.deleter = shown.Version, draft.Version.GetUser()
 		}
 	})

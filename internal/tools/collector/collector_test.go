@@ -262,12 +262,18 @@ func TestCachedManifestOfACollectedVersionIsNotReused(t *testing.T) {
 		f.SaveFile("a", storedtest.GenerateData(1, largeBytes))
 		content := namespace.LocateVersion(f.GetEntry("a")).Content
 		f.SaveFile("a", []byte("second"))
-		_, _, err := f.Cache.Prepare(t.Context(), content, nil, nil)
+		collected, _, err := f.Cache.Prepare(t.Context(), content, nil, nil)
 		require.NoError(t, err)
 		passRetention()
 		requireCounts(f, newConfig(f), 1, 1, 0)
-		_, _, err = f.Cache.Prepare(t.Context(), content, nil, nil)
-		require.ErrorIs(t, err, objectstore.ErrNotFound)
+		uploaded, _, err := f.Cache.Prepare(t.Context(), content, nil, nil)
+		require.NoError(t, err, "the cache has every byte")
+		require.Equal(t, collected.Hash, uploaded.Hash)
+		for _, chunk := range uploaded.Chunks {
+			require.NotEqual(t, collected.Chunks[0].PackId, chunk.PackId)
+			_, err := f.Store.Get(t.Context(), record.FormatPackKey(chunk.PackId), objectstore.GetOptions{Offset: chunk.Offset, Length: chunk.StoredSize})
+			require.NoError(t, err)
+		}
 	})
 }
 
