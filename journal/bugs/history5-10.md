@@ -4,6 +4,7 @@
 - **Cause:** The entry object and the chunks are separate fetches, and each has its own 4 s before it gives up at a short silence.
 - **Failed attempt:** One timeout for all fetches of a read. In three runs of `outages/uncached_read_fails_late.py`, 12 of 15 reads then failed after 4.1 s, but the first of each run took 5.0 to 5.5 s. It was undone, since the script neither passed nor failed every time.
   By the code, a relayed request reports progress for as long as its session counts as responsive, which outlasts the link. A fix needs both that timeout and the time of the last packet.
-- **Fix:** That timeout, with two more changes. A relayed request reports progress only after a packet. And a trace of the first read showed a third cause: another request's response had ended the silence, and none began for 1.7 s.
-  So a read that has seen 2 s of silence fails after 4.5 s if no content has arrived in the last second. The script failed before.
-- **Cost:** After a silence of 2 to 3 s, a read whose response starts later than 4.5 s fails.
+- **Second failed attempt:** That timeout, with two more changes. A relayed request reports progress only after a packet. And a trace of the first read showed a third cause: another request's response had ended the silence, and none began for 1.7 s.
+  So a read that had seen 2 s of silence failed after 4.5 s if no content had arrived in the last second.
+  It then passed three times, but a tester (a model) found handles4-7: with a store that answers each request after 2.6 s, 4 of 10 uncached reads failed. That is worse than a late error, so all three changes are undone.
+  `object_store/slow_store_fails_uncached_read.py` guards against it.

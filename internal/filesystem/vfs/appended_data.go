@@ -79,6 +79,8 @@ func (h *fileHandle) checkExtension(previous, next *record.Version) (isExtension
 	isNextCached, isPreviousCached := v.config.Cache.IsCached(next.Content), v.config.Cache.IsCached(previous.Content)
 	if isNextCached && v.hasDataPrefix(next, previous) {
 		return true, true
+	} else if isNextCached && isPreviousCached && size <= maxComparedBytes {
+		return false, true
 	} else if !isNextCached && isPreviousCached { // An outage must leave the handle a whole version.
 		return false, false
 	}

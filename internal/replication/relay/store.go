@@ -133,7 +133,6 @@ func sendThroughPauses(ctx context.Context, session *transport.Session, service 
 	startTime := time.Now()
 	responseTime, receivedBytes, maxPause, bodyBytes := startTime, int64(0), limits.maxPause, int64(len(body))
 	var isMoving atomic.Bool
-	var lastReceiveTime time.Duration
 	sessionCtx, cancel := cancelWhen(ctx, func() bool {
 		link, previousBytes := session.Statistics(), receivedBytes
 		progress := stream.GetProgress()
@@ -147,10 +146,10 @@ func sendThroughPauses(ctx context.Context, session *transport.Session, service 
 		}
 		// By now the relay would have given the request back if the store were silent.
 		isOverdue := time.Since(startTime) > maxStoreSilence+time.Second+link.RoundTrip
-		if link.LastReceiveTime > lastReceiveTime && link.IsResponsive && (isOverdue || receivedBytes > 0) {
+		if link.IsResponsive && (isOverdue || receivedBytes > 0) {
 			objectstore.ReportProgress(ctx)
 		}
-		if lastReceiveTime = link.LastReceiveTime; link.IsResponsive {
+		if link.IsResponsive {
 			responseTime = time.Now()
 		}
 		// A pause may last as long as a new start would cost. In an outage, a reader gives up by itself.

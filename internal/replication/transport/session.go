@@ -266,8 +266,6 @@ type Statistics struct {
 	TransferredBytes int64
 	// IsResponsive is false once the peer has been silent for longer than a working session ever is.
 	IsResponsive bool
-	// LastReceiveTime is the age of the session at the peer's last frame.
-	LastReceiveTime time.Duration
 }
 
 // Statistics returns the current statistics.
@@ -280,7 +278,6 @@ func (s *Session) Statistics() Statistics {
 		statistics.LossRate, statistics.BytesPerSecond = s.udp.pacer.lossRate, s.udp.pacer.rate
 	}
 	statistics.TransferredBytes = s.receivedBytes + s.outbox.acknowledgedBytes
-	statistics.LastReceiveTime = s.receiveTime
 	statistics.IsResponsive = s.ctx.Err() == nil && s.getTime()-s.receiveTime < idlePingInterval+2*minStallTimeout+statistics.RoundTrip/2
 	return statistics
 }

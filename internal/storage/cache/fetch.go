@@ -24,9 +24,6 @@ const (
 	// on a fetch that the store is throttling, which continues without it.
 	stallTimeout = 4 * time.Second
 	stallSilence = time.Second
-	// A response to another request ends a silence, and only a new request starts one. So a read that has seen flappingSilence
-	// gives up after flappingTimeout if no content has arrived for stallSilence.
-	flappingSilence, flappingTimeout = 2 * time.Second, 4500 * time.Millisecond
 	// A foreground reader gives up after idleTimeout in which its fetch has received nothing and no other has ended,
 	// even if the store answers other requests. The wait of its open counts, but it waits for stallTimeout itself.
 	idleTimeout = 20 * time.Second
@@ -64,19 +61,6 @@ type flight struct {
 	idleProgress int64
 }
 
-type readWaitKey struct{}
-
-// readWait has for how long a read has waited, and the longest silence of the store in that time.
-type readWait struct{ totalTime, maxSilence time.Duration }
-
-// withReadWait makes the successive fetches of one read share its stallTimeout.
-func withReadWait(ctx context.Context) context.Context {
-	if ctx.Value(readWaitKey{}) != nil {
-		return ctx
-	}
-	return context.WithValue(ctx, readWaitKey{}, &readWait{})
-}
-
 func (f *flight) getChunk(key slab.Key) []byte {
 	if f == nil {
 		return nil
@@ -108,10 +92,6 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 		f.download.Promote()
 		setMissFlag(ctx)
 	}
-	wait, isRead := ctx.Value(readWaitKey{}).(*readWait)
-	if !isRead {
-		wait = &readWait{}
-	}
 	c.mu.Lock()
 	idleTime, lastProgress := f.idleTime, f.idleProgress // The read continues the wait of its open.
 	c.mu.Unlock()
@@ -119,9 +99,8 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		silence := c.config.GetStoreSilence()
-		waited, wait.totalTime, wait.maxSilence = waited+reachabilityInterval, wait.totalTime+reachabilityInterval, max(wait.maxSilence, silence)
-		if !c.config.IsStoreReachable() || wait.totalTime >= stallTimeout && silence >= stallSilence {
+		waited += reachabilityInterval
+		if !c.config.IsStoreReachable() || waited >= stallTimeout && c.config.GetStoreSilence() >= stallSilence {
 			return fmt.Errorf("store is unreachable: %w", ErrUnavailable)
 		}
 		if !isForeground {
@@ -137,8 +116,7 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 		c.mu.Lock()
 		f.idleTime, f.idleProgress = idleTime, lastProgress
 		c.mu.Unlock()
-		isFlapping := isRead && wait.maxSilence >= flappingSilence && wait.totalTime >= flappingTimeout && idleTime >= stallSilence
-		if isFlapping || idleTime >= idleTimeout && waited >= stallTimeout {
+		if idleTime >= idleTimeout && waited >= stallTimeout {
 			return fmt.Errorf("%w: no content received for %s", ErrUnavailable, idleTime)
 		}
 	}

@@ -119,7 +119,13 @@ func (c *Cache) linkBlobFiles(local *localContent, v *view, checksums map[slab.K
 // copyChunks caches the chunks at indexes, and then lastItems.
 func (c *Cache) copyChunks(local *localContent, v *view, indexes []int, lastItems []slab.Item) {
 	var items []slab.Item
-	batchBytes := int64(0)
+	var batchBytes, sparseBytes int64
+	for _, index := range indexes {
+		if isMostlyHoles(local, v, index) {
+			sparseBytes += v.chunks[index].Size
+		}
+	}
+	isSparse := sparseBytes > c.config.MaxCacheBytes/8 // Less, as in a preallocated file, is cached as usual.
 	flush := func(extraItems []slab.Item) {
 		c.cacheItems(append(items, extraItems...)...)
 		for _, item := range items {
@@ -128,7 +134,7 @@ func (c *Cache) copyChunks(local *localContent, v *view, indexes []int, lastItem
 		items, batchBytes = items[:0], 0
 	}
 	for _, index := range indexes {
-		if data := c.readVerifiedChunk(local, v, index); data != nil && isMostlyHoles(local, v, index) {
+		if data := c.readVerifiedChunk(local, v, index); data != nil && isSparse && isMostlyHoles(local, v, index) {
 			c.putItems(c.items.PutSpeculative, []slab.Item{{Key: v.getChunkKey(index), Data: data}})
 			c.buffers.put(data)
 		} else if data != nil {

@@ -58,7 +58,6 @@ func (c *Cache) readStored(ctx context.Context, content *record.Content, buffer 
 }
 
 func (c *Cache) readThroughEntry(ctx context.Context, content *record.Content, buffer []byte, offset int64) error {
-	ctx = withReadWait(ctx)
 	loaded, err := c.loadEntryForRead(objectstore.WithForeground(ctx), content, offset+int64(len(buffer)))
 	if err != nil {
 		return err
@@ -89,7 +88,6 @@ func (c *Cache) readView(ctx context.Context, v *view, buffer []byte, offset int
 	}
 	var flights []*flight
 	if len(missing) > 0 {
-		ctx = withReadWait(ctx)
 		flights = c.requestChunks(v, missing, v.requestedBytes.Load(), nil, isSpeculation(ctx))
 	}
 	c.advanceReadAhead(v, offset, end, len(missing) > 0 && !getReader(ctx).IsReadingHeader(), isSpeculation(ctx))
