@@ -164,10 +164,7 @@ func (t *transaction) describeReplacedName(check *saveCheck) (err error) {
 	// The next save discards what the last one has moved aside. An editor that writes to that name does not.
 	isSaveStep := check.draft == nil && (check.source == nil || savestep.IsRenameAside(t, check.sourceKey, check.key))
 	check.evidence.WasJudged = isSaveStep && check.found.hasMovedAside(version)
-	if check.source == nil {
-		return nil
-	}
-	if check.evidence.IsLiveElsewhere, err = t.isKeptByColleague(check); err != nil {
+	if check.evidence.IsLiveElsewhere, err = t.isKeptByColleague(check); err != nil || check.source == nil {
 		return err
 	}
 	check.evidence.RenamesConflictCopy = check.sourceKey.DirectoryID == check.key.DirectoryID && namespace.FoldName(check.incoming.ConflictOf) == check.key.Name
@@ -189,11 +186,12 @@ func (t *transaction) findOwnRenameDestination(check *saveCheck) (key namespace.
 	return key, namespace.IsLive(destination.Version) && t.volume.haveSameData(destination.Version, check.replaced.version), err
 }
 
-// isKeptByColleague reports whether check renames a document onto a name from which a colleague has renamed the replaced
+// isKeptByColleague reports whether check creates a file at, or renames a document onto, a name from which a colleague has renamed the replaced
 // version to another ordinary name, which still has it.
 func (t *transaction) isKeptByColleague(check *saveCheck) (bool, error) {
 	tombstone := check.shown.Version
-	if tombstone.GetMovedTo() == nil || t.volume.isOwnRemoval(tombstone, check.client) || !t.movesOtherFile(check) {
+	isOtherFile := check.draft.GetIsNew() || check.source != nil && t.movesOtherFile(check)
+	if tombstone.GetMovedTo() == nil || t.volume.isOwnRemoval(tombstone, check.client) || !isOtherFile {
 		return false, nil
 	}
 	key := namespace.NewKey(t.ResolveDirectoryID(tombstone.MovedTo.DirectoryId), tombstone.MovedTo.Name)

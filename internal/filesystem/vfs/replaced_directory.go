@@ -142,6 +142,15 @@ func (t *transaction) protectFormerFiles(save overwrite, former []*record.Vacate
 			continue
 		}
 		candidates, err := v.listPathCandidates(t.View, key, pathHashes, client, version)
+		// If the device has had the version at this path, its records of the files that followed there say nothing against that.
+		hasVersion := func(c conflict.Candidate) bool {
+			return c.IsSameDevice && c.IsSameSite && c.NamesCurrentVersion && c.Record.PathHash == pathHashes[0]
+		}
+		if slices.ContainsFunc(candidates, hasVersion) {
+			candidates = slices.DeleteFunc(candidates, func(c conflict.Candidate) bool {
+				return !c.NamesCurrentVersion && c.IsSameSite && c.Record.SaveTime > version.SaveTime
+			})
+		}
 		if err == nil {
 			check.found, err = v.selectRecord(t.View, candidates, client, check.replaced)
 		}

@@ -90,6 +90,9 @@ func (t *transaction) scheduleReview(check *saveCheck, saveID uint64) {
 		IsLockCurrent: evidence.Lock == conflict.LockCurrent, WasCurrent: check.Verdict == conflict.VerdictCurrent || check.owesNotice,
 		IsPartial: check.isPartial(),
 	}
+	if evidence.IsLiveElsewhere && found.state == conflict.RecordNone { // It needs no notice, only the copy for a late record.
+		review.WasCurrent = false
+	}
 	review.PathHashes = listPathHashes(t.View, check.key.DirectoryID)
 	t.putReview(review)
 }
