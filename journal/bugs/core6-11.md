@@ -7,3 +7,4 @@
 - **Test:** `test/regression/run.py core6-11`.
 - **Open again:** Since the fix of [rights-2](rights-2.md), a file that one user deletes and creates again at once continues its document, so the script's second file counts as a save of the first, and gets a needless notice.
   The two send the same requests. The fix stays, because its leak is worse.
+- **Tried:** Ignoring the record from the old name at a read. The script then passes, but a stale save beside a scanner is silent: the last case of `reused_paths.txt`.
