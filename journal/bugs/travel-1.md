@@ -11,4 +11,4 @@
   and gives the device's record the older one. It takes the replaced version from history, and a version that was released gets a notice.
 - **Its cost:** One local row for 30 days for each first edit of a colleague's version, and the review for partial ones too. Not measured.
 - **Its test:** Six more cases of `late_records.txt`, which failed without it.
-- The review also resumes if the file has been renamed by then, but not if it has been deleted.
+- The review also resumes if the file has left its name by then: [saves11-3](saves11-3.md).

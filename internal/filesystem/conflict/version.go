@@ -1,6 +1,9 @@
 package conflict
 
 import (
+	"slices"
+
+	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/record"
 )
@@ -43,5 +46,15 @@ func IsLaterInLine(lineID, earlierLineID uint64) bool {
 // because version continues the same line of edits. A copy that was saved or renamed has no ConflictOf.
 func SupersedesCopy(version, existing *record.Version) bool {
 	isUnchangedCopy := namespace.IsLive(existing) && existing.ConflictOf != ""
-	return isUnchangedCopy && version.LineId != 0 && IsLaterInLine(version.LineId, namespace.GetLineID(existing))
+	return isUnchangedCopy && version.LineId != 0 && IsLaterInLine(version.LineId, namespace.GetLineID(existing)) && !lacksLaterStream(version, existing)
+}
+
+// lacksLaterStream reports whether a user may have written a named stream to the conflict copy existing that version lacks.
+// Such a write leaves ConflictOf as it is.
+func lacksLaterStream(version, existing *record.Version) bool {
+	return slices.ContainsFunc(existing.Streams, func(written *record.Stream) bool {
+		name := namespace.FoldName(written.Name)
+		index := slices.IndexFunc(version.Streams, func(stream *record.Stream) bool { return namespace.FoldName(stream.Name) == name })
+		return !merge.IsSystemStream(name) && (index < 0 || version.Streams[index].WriteId != written.WriteId && existing.User != version.User)
+	})
 }

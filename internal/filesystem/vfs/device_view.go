@@ -153,15 +153,23 @@ func (check *saveCheck) describePatchedView(view deviceView) (patch patchedView,
 	}
 	saved := getData(check.incoming)
 	written := decodeRanges(check.draft.OverwrittenRanges).clip(saved.size)
-	// The save may have set a size that changed nothing in the current version, but would cut the view.
-	if hasShrunk := saved.size < namespace.DataSize(check.draft.Base); !view.loaded.isKnown() || saved.size < view.getSize() && !hasShrunk {
+	if !view.loaded.isKnown() {
 		return patch, false
 	}
-	size := min(view.getSize(), saved.size)
+	size := view.getSize()
+	if !check.mayHaveCutView(view) {
+		size = min(size, saved.size)
+	}
 	if len(written) > 0 {
 		size = max(size, written[len(written)-1].end)
 	}
 	return patchedView{view, saved, written, size}, true
+}
+
+// mayHaveCutView reports whether check may have set a size that changed nothing in the current version, but would cut view.
+func (check *saveCheck) mayHaveCutView(view deviceView) bool {
+	size := namespace.DataSize(check.incoming)
+	return size < view.getSize() && size >= namespace.DataSize(check.draft.Base)
 }
 
 // rebaseWrites returns the content of the save of check with its writes applied to view, or nil if that cannot be built from

@@ -287,7 +287,7 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 		check.found = deviceRecord{} // The record is about the other file.
 	}
 	check.isComparisonDeferred = check.isComparisonDeferred || check.dependsOnLostRecord()
-	if check.Rebases && err == nil {
+	if check.Rebases = check.Rebases && !check.mayHaveCutView(check.getView()); check.Rebases && err == nil {
 		check.rebased, err = t.rebaseWrites(check, check.getView())
 	} else if check.continuesViewCopy() && err == nil {
 		t.continueViewCopy(check)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,17 +35,23 @@ func (check *saveCheck) followsViewCopy() bool {
 // continuesViewCopy reports whether the writes of check belong in that copy. After a read they may build on the shown version.
 func (check *saveCheck) continuesViewCopy() bool {
 	patch := check.evidence.Patch
-	return check.followsViewCopy() && (patch.IsIncrement || !patch.HasRead && !patch.IsReadElsewhere && !patch.IsLocked)
+	return check.followsViewCopy() && (patch.IsIncrement || !patch.HasRead && !patch.IsLocked)
 }
 
 // continueViewCopy takes the device's last patches from the save too, because the versions that they made may never be stored.
 func (t *transaction) continueViewCopy(check *saveCheck) {
-	patch, isKnown := check.describePatchedView(check.getView())
-	last := len(patch.view.layers) - 1
-	if !isKnown || last < 0 || patch.view.layers[last].Content == nil {
+	view := check.getView()
+	last := len(view.layers) - 1
+	if last < 0 || view.layers[last].Content == nil {
 		return
 	}
-	patch.written = joinRanges(patch.written, decodeRanges(patch.view.layers[last].Ranges)).clip(patch.size)
+	earlier := proto.CloneOf(view.layers[last])
+	earlier.FollowsChanges = false // The copy has these writes already.
+	patch, isKnown := check.describePatchedView(deviceView{view.loaded, append(slices.Clone(view.layers[:last]), earlier)})
+	if !isKnown {
+		return
+	}
+	patch.written = joinRanges(patch.written, decodeRanges(earlier.Ranges)).clip(min(patch.size, patch.saved.size))
 	patch.view.layers = patch.view.layers[:last]
 	t.scheduleLateRebase(check, patch)
 }
@@ -61,6 +69,7 @@ func (t *transaction) scheduleLateRebase(check *saveCheck, patch patchedView) {
 	view := &record.LoadRecord{Content: loaded.content, StreamBytes: loaded.content.GetSize() - loaded.size, Layers: patch.view.layers}
 	writes := check.evidence.Patch
 	mayTakeName := check.Rebases || writes.OverwritesData && !writes.IsLocked && !writes.HasRead && !writes.IsReadElsewhere && !writes.IsBesideWriter
+	mayTakeName = mayTakeName && patch.size <= patch.saved.size
 	t.putReview(&record.SaveReview{
 		SaveId: version.SaveId, DirectoryId: check.key.DirectoryID, Client: encodeClient(check.client), Saved: version, Replaced: check.replaced.version,
 		AwaitsRecords: true, Rebase: &record.LateRebase{View: view, WrittenRanges: encodeRanges(patch.written), Size: patch.size, MayTakeName: mayTakeName},
@@ -143,8 +152,8 @@ func (v *Volume) sealLateRebase(ctx context.Context, review *record.SaveReview) 
 		patch.view.loaded, _, err = v.locateOlder(ctx, key, patch.view.loaded, review.Replaced)
 	}
 	patch.view.visitSources(patch.written.listGaps(0, patch.size), func(source contentPrefix, _ byteRange) {
-		if err == nil && source.isKnown() && !v.config.Cache.IsCached(source.content) {
-			err = v.fetchWithin(ctx, source.content, lateRebaseFetchTimeout)
+		if err == nil && source.isKnown() {
+			err = v.fetchRebaseSource(ctx, source.content)
 		}
 	})
 	if err == nil {
@@ -157,7 +166,17 @@ func (v *Volume) sealLateRebase(ctx context.Context, review *record.SaveReview) 
 		v.config.Cache.Release(content) // The patch has covered every change, so the name has this document.
 		return nil, false, nil
 	}
-	takesName = rebase.MayTakeName && v.fetchWithin(ctx, review.Replaced.Content, lateRebaseFetchTimeout) == nil &&
+	takesName = rebase.MayTakeName && v.fetchRebaseSource(ctx, review.Replaced.Content) == nil &&
 		v.findPatchOrigin(ctx, patch.view, getData(review.Replaced), patch.saved, patch.written) == conflict.OriginOlder
 	return content, takesName, nil
+}
+
+// fetchRebaseSource caches content. It fails at once for local content that has left the journal unstored.
+func (v *Volume) fetchRebaseSource(ctx context.Context, content *record.Content) error {
+	if content = v.config.Cache.ResolveAlias(content); v.config.Cache.IsCached(content) {
+		return nil
+	} else if content.GetLocalId() != 0 {
+		return fmt.Errorf("local content %x is neither in the journal nor stored", content.LocalId)
+	}
+	return v.fetchWithin(ctx, content, lateRebaseFetchTimeout)
 }

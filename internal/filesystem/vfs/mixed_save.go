@@ -67,6 +67,6 @@ func (t *transaction) keepUnrebasedPatch(check *saveCheck) error {
 		t.addCutOffSave(&record.Draft{Id: version.SaveId, DirectoryId: check.key.DirectoryID, Version: version}, version.User, detail)
 		return nil
 	}
-	version.Site = t.volume.config.Replica.Site()
+	version.Site, version.LineId, check.viewCopyLineID = t.volume.config.Replica.Site(), version.SaveId, version.SaveId
 	return t.keepUnmerged(replacement{client: check.client, directoryID: check.key.DirectoryID, version: version, kind: replacesState})
 }

@@ -137,7 +137,7 @@ func (t *transaction) resumeReviews(key namespace.Key, user string) error {
 	}
 	shown, err := t.Lookup(key)
 	for index, review := range reviews {
-		if t.PutLocal(localKeys[index], nil); shown.IsLive() || shown.Version.GetIsRenamed() && isDelayedFirstEdit(review) {
+		if t.PutLocal(localKeys[index], nil); shown.IsLive() || isDelayedFirstEdit(review) { // That one has made no notice.
 			review.IsDelayed = false
 			t.putReview(review)
 		}
