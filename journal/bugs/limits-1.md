@@ -11,3 +11,4 @@
 - **Cost:** A needless copy of a lock file `X.lck` that belongs to `X.dat`, if two offices write it at once.
 - **Remains:** Small documents with the names of particular applications' lock files get the notice.
 - **History** now applies the same rule, so `restore` and Previous Versions include such a `.lck` file. Cost: two lookups for each. Test: `restore/restore_skips_small_lck_document.py`, which fails at df049876.
+- **Expected failure:** `stale_saves/small_dwl_document_gets_no_copy.py`.

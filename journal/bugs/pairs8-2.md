@@ -8,3 +8,4 @@
 - **Second fix:** A journal that was never flushed is tracked too. And a stored journal is deleted if the database's next data was accepted before its gateway had that journal, which the feed record shows. No cost was measured.
 - **Its tests:** `TestUnflushedHotJournalGivesWayToAnotherSitesCommit` and `TestStoredHotJournalGivesWayToACommitThatLackedIt`, which both failed without it.
 - **Remains:** A reader can roll the commit back until the journal's gateway has seen it and stored the delete, as in [pairs7-1](pairs7-1.md). That gateway must have the commit's feed record in memory, so not after a restart between the two steps, or a catch-up from a snapshot.
+- **Expected failure:** `databases_and_logs/hot_journal_outlasts_commit_while_gateway_is_down.py`.

@@ -13,3 +13,4 @@
 - **Cost:** `rm -r` and `mkdir` of a directory with a name like `site.com` copy up to 15 files that colleagues have added. Further ones share a notice.
 - **Limit:** A device whose records are still in another office gets a notice.
 - **Test:** `TestStalePackageSaveKeepsColleaguesEditInThePackage` accepted a notice, and now demands the copy unless the editor has travelled. It failed without the fix.
+- **Expected failure:** `directories/travellers_package_save_gives_added_member_no_copy.py`.
