@@ -73,3 +73,4 @@ A put holds at most 3 MiB of small saves, so a backlog of larger ones still need
 The backlog of the files without conflicts is usually stored after 19 to 22 s. Most higher figures are of saves from after the outage, which wait for three things in series:
 the running group of their name (two commits), their client's earlier puts (a commit for each link that no chain can take), and their own group (two commits). A change that meets eight commits passes 30 s.
 So the test can still fail without any change of the code. A wide margin needs a cheaper commit without a sequencer, which takes about seven round trips here.
+[A later fix](bugs/flake-3.md) has late changes wait for their group, and spares its puts one pass through the inbox.

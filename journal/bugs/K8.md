@@ -15,6 +15,7 @@
 
 - **Cost:** Under constant collisions, some copies have numbers outside the series. A later save of the same editor does not supersede such a copy. Two sites more often store a duplicate, which is then removed.
 - **Later causes:** [The order behind contested files](../contested-files.md), and [locks on saturated processors](../back-pressure.md), which has the later runs.
+- **A late backlog:** The fix of [flake-3](flake-3.md) helps files without conflicts. The oldest change of a contested file stayed at 24 to 45 s, with a median of about 31 s.
 - **Tried without effect:** Storing a losing queue only once all the copies that it waits for are stored.
 
 ## Runs

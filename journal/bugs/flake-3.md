@@ -12,7 +12,8 @@
 | Only the open intents | 21 | 49 s | 59 s |
 | And the wait, only for puts that a search shows to be independent | 7 | 43 s | 58 s |
 | And the wait, except at names in conflict | 12 | 26 s | 44 s |
-| And the wait | 16 | 20 s | 27 s |
+| And the wait | 96 | 19 s | 29 s |
 
+- **Remains:** None of those 96 runs failed, but 5 took 25 s or more. They were not traced.
 - **Cost:** A late change can wait 6 s for a group that then does not form.
 - **Tests:** The test is unchanged, and fails without the wait. `TestPutWithAnOpenIntentNeedsOneAppend`.
