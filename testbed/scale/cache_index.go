@@ -54,6 +54,10 @@ func (r *cacheRun) measureRestart(ctx context.Context, label string, compactionT
 			workload.Sleep(ctx, compactionTime)
 		}
 	}
+	// A save whose confirmation the kill has lost is verified by a download, which must not count as that of the cached file.
+	if output, err := r.NewProductCommand(ctx, "drain", "--config", r.Description().Sites[farSite].ConfigFile).CombinedOutput(); err != nil {
+		return fmt.Errorf("drain after the restarts: %w: %s", err, output)
+	}
 	meter, err := r.startLinkMeter(ctx, farSite)
 	if err = errors.Join(err, r.file.verify(ctx, r.clients[farSite])); err != nil {
 		return err
