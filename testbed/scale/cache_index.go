@@ -58,18 +58,19 @@ func (r *cacheRun) measureRestart(ctx context.Context, label string, compactionT
 	if output, err := r.NewProductCommand(ctx, "drain", "--config", r.Description().Sites[farSite].ConfigFile).CombinedOutput(); err != nil {
 		return fmt.Errorf("drain after the restarts: %w: %s", err, output)
 	}
-	meter, err := r.startLinkMeter(ctx, farSite)
-	if err = errors.Join(err, r.file.verify(ctx, r.clients[farSite])); err != nil {
+	// A meter of the link would also count what the gateway fetches of other files after a kill.
+	name := cluster.FormatSiteName(farSite)
+	if err := r.ApplyFault(ctx, cluster.Partition, name); err != nil {
 		return err
 	}
-	r.report.add(label+", cached read", float64(r.FileMebibytes)/time.Since(meter.startTime).Seconds(), "MiB/s")
-	counters, err := meter.readCounters(ctx)
-	if counters.ReceivedBytes > r.file.size/4 {
-		return fmt.Errorf("reading a cached file after a restart received %d bytes", counters.ReceivedBytes)
+	startTime := time.Now()
+	if err := r.file.verify(ctx, r.clients[farSite]); err != nil {
+		return fmt.Errorf("read a cached file after a restart, without the link: %w", err)
 	}
-	residentBytes, memoryErr := r.readPeakResidentBytes(farSite)
+	r.report.add(label+", cached read", float64(r.FileMebibytes)/time.Since(startTime).Seconds(), "MiB/s")
+	residentBytes, err := r.readPeakResidentBytes(farSite)
 	r.report.add(label+", peak resident memory", float64(residentBytes)/mebibyte, "MiB")
-	return errors.Join(err, memoryErr)
+	return errors.Join(err, r.ApplyFault(ctx, cluster.Heal, name))
 }
 
 // addSyntheticChunks adds index records and files through the cache's own code. The files are sparse
