@@ -48,6 +48,8 @@ func TestRules(t *testing.T) {
 			steps: "B:read, A:write 0 4, B:read, B:write 0 4, B:close, A:close", current: "BBBB", reported: "AAAA"},
 		"also if that device has unflushed writes of its own": {
 			steps: "B:read, B:write 1 2, A:read, A:write 0 4, B:read, B:write 0 4, B:close, A:close", current: "BBBB", reported: "AAAA"},
+		"or has an unflushed whole save of its own": {
+			steps: "B:read, B:write 0 4, A:read, A:write 0 4, B:read, B:write 0 4, B:close, A:close", current: "BBBB", reported: "AAAA"},
 		"or had loaded the file through another handle before those": {
 			steps: "B:write 1 2, A:read, A:write 0 4, B:read, B:write 0 4, B:close, A:close", current: "BBBB", reported: "AAAA"},
 		"a resize within queried appends cuts them": {

@@ -48,7 +48,8 @@ var sessionMutations = map[string]edit{
 	"a locked save in parts keeps an update that only its last part reaches": {"filesystem/openfile/write.go", "s.keepPendingVersion(id, effects)", ""},
 	"a locked save that ends before an update keeps nothing":                 {"filesystem/openfile/replaced.go", "if r.cause != causePendingBytes && d.vector", "if d.vector"},
 	"a lock and a read excuse a partial update":                              {"filesystem/openfile/replaced.go", "causeLockedBytes || r.cause == causeAcceptedBytes || ", "causeLockedBytes || "},
-	"also if that device has unflushed writes of its own":                    {"filesystem/openfile/session.go", "s.hasReadBeforeMerge || s.hasReadView", "s.hasReadBeforeMerge"},
+	"also if that device has unflushed writes of its own":                    {"filesystem/openfile/session.go", "s.hasReadView || s.hasRead && !hasUnflushedSave", "s.hasRead && !s.IsDirty() && !hasUnflushedSave"},
+	"or has an unflushed whole save of its own":                              {"filesystem/openfile/session.go", "s.hasReadBeforeMerge || s.hasReadView", "s.hasReadBeforeMerge"},
 	"also for an unflushed update":                                           {"filesystem/openfile/write.go", "s.keepHolder(e, id, causeAcceptedBytes, effects)", ""},
 
 	"a small update of unread bytes is reported": {"filesystem/openfile/replaced.go", "r.cause == causeUnreadBytes && r.isPartlyKeptBy(d)", "false"},
