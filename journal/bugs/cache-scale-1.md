@@ -3,4 +3,6 @@
 - **Found by:** CI, on a loaded machine. It failed in 14 of 52 runs of four recent commits, and in none of 15 at df049876.
 - **Cause:** The kill loses the confirmation of the site's last save. The next process repeats its last step, which downloads the 4 MiB of that save, and the link's meter counted that. The cached file itself was read faster than one round trip in the traced run.
   That the download is the check of rewritten chunks, made before a relay is connected, is inferred from the code.
-- **Fix:** The check drains the site after its restarts. It then passed 24 of 24 runs. A drain before the kills left 2 failures in 20. The product still makes that download.
+- **Fix:** The check reads the file with the link cut, so it may need no byte instead of a quarter of them. It passed 8 of 8 loaded runs. The product still makes that download.
+- **Tried first:** A drain before the kills left 2 failures in 20. One after the restarts passed 24 of 24, but would hide a download of the cached file itself.
+- **Cost:** none.

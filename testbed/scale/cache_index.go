@@ -54,11 +54,7 @@ func (r *cacheRun) measureRestart(ctx context.Context, label string, compactionT
 			workload.Sleep(ctx, compactionTime)
 		}
 	}
-	// A save whose confirmation the kill has lost is verified by a download, which must not count as that of the cached file.
-	if output, err := r.NewProductCommand(ctx, "drain", "--config", r.Description().Sites[farSite].ConfigFile).CombinedOutput(); err != nil {
-		return fmt.Errorf("drain after the restarts: %w: %s", err, output)
-	}
-	// A meter of the link would also count what the gateway fetches of other files after a kill.
+	// A meter of the link would also count the download that verifies a save whose confirmation a kill has lost.
 	name := cluster.FormatSiteName(farSite)
 	if err := r.ApplyFault(ctx, cluster.Partition, name); err != nil {
 		return err
