@@ -7,3 +7,4 @@
 - **Cost:** Saves in the new directory wait up to 18 s behind a long removal of small files.
 - **Remains:** After such a merge the renamed directory has the new files, and the earlier ones are only in history.
 - **Tests:** `replaced_directories.txt` and `TestRaceOfADirectoryThatIsMadeAheadOfItsRemovalIsReported` failed without the fix. `directories/outage_merges_recreated_directory_into_archive.py`.
+- **Expected failure:** `directories/directory_made_behind_upload_merges_into_archive.py`.

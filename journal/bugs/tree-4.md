@@ -23,3 +23,4 @@
 - **Remains:** It needs format version 5. A gateway that is lost before its removal is stored, or whose removal a racing save makes void, leaves plain deletes of files.
 - **Tests:** `TestMoveAndDeleteOfATreeEndWithWhatTheMoverHad` (400 seeds pass), `replaced_directories.txt` and `directories/delete_by_lost_gateway_removes_moved_directory.py` failed without the fix.
 - **Seen by a model tester:** When both gateways restore, an empty subdirectory that a user has deleted again can come back.
+- **Expected failure:** `directories/paused_tree_delete_is_not_reported.py`.

@@ -17,3 +17,4 @@
 - **Fix:** From format version 5 the directory's row has the position of its last move, which also covers a crash. It costs up to 23 bytes in the row of a moved directory.
 - **Remains:** A move from df049876, or one of several in a snapshot, has no position. The deletes of the last hour then come back, with a report.
 - **Test:** `directories/move_in_snapshot_restores_earlier_delete.py`, which failed without the fix.
+- **Expected failure:** `directories/two_moves_in_snapshot_restore_earlier_delete.py`.

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 )
 
 // The tests in this file are expected failures about directories and order, like those of open_bugs_test.go.
@@ -67,4 +68,32 @@ func TestDirectoryWithOtherRightsDoesNotWaitForTheHistoryOfAReplacedFile(t *test
 	runOpenScript(t, refusePacks, `repeat 1 B mkdir p; B write p/scan v1; sync; B write p/scan scan*3000000; B delete-tree p
 		repeat 1 B mkdir $trigger; B.colleague write p/f b; wait 30s
 		A read p/f => b`, "p restricted", "p")
+}
+
+func TestPausedTreeDeleteThatAMoveInterruptsIsReported(t *testing.T) {
+	runOpenScript(t, nil, `A mkdir p
+		repeat 3 share p/f$i v1
+		repeat 1 B partition; A rename p archive; wait 10s; B delete p/f1; B delete p/f2; wait $trigger; B heal; sync; wait 10s
+		reports => POSSIBLY_OVERWRITTEN`, "20s", "0s")
+}
+
+func TestTwoMovesInASnapshotRestoreNoDeleteThatTheirSiteHadSeen(t *testing.T) {
+	runOpenScript(t, nil, `repeat 1 A mkdir p; share p/f v1; share p/earlier v1; B delete p/earlier; sync; wait 1m
+		repeat 1 B partition; $trigger; B delete-tree p; wait 5s; A trim-feed; wait 2m; B heal; sync; wait 10s
+		tree => kept/f=v1`, "A rename p draft; A rename draft kept", "A rename p kept")
+}
+
+func TestDirectoryThatIsMadeAgainBehindAnUploadStaysSeparateFromItsMovedPredecessor(t *testing.T) {
+	content := "scan*3000000"
+	if selectOpenBugCase(t) {
+		content = "v2"
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		allowPacks := refusePackPuts(c)
+		c.runScript("B mkdir p; B write p/scan v1; B write p/f issued; sync; wait 1m; A partition; A rename p issued")
+		c.runScript("B write p/scan " + content + "; B delete-tree p; B mkdir p; B write p/f draft; wait 20s")
+		allowPacks()
+		c.runScript("wait 1m; A heal; sync; wait 10s; C read issued/f => issued")
+	})
 }
