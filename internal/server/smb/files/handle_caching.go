@@ -120,7 +120,10 @@ func (s *Server) isLogAppend(o *open, offset, length int64) bool {
 	}
 	wasLog, _ := s.logFiles.get(info.FileID)
 	isNearEnd := max(offset-info.Size, info.Size-offset) <= logTailBytes && length <= maxLogAppendBytes
-	isLog := isNearEnd && (wasLog || offset+length > info.Size)
+	// An append changes no whole page before the end of the file.
+	const pageBytes = 4096
+	startsRewrite := offset == 0 && length%pageBytes == 0 && length < info.Size
+	isLog := isNearEnd && !startsRewrite && (wasLog || offset+length > info.Size)
 	if isLog || wasLog {
 		s.logFiles.add(info.FileID, isLog)
 	}
