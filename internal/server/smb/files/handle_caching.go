@@ -120,9 +120,9 @@ func (s *Server) isLogAppend(o *open, offset, length int64) bool {
 	}
 	wasLog, _ := s.logFiles.get(info.FileID)
 	isNearEnd := max(offset-info.Size, info.Size-offset) <= logTailBytes && length <= maxLogAppendBytes
-	// An append changes no whole page before the end of the file.
-	const pageBytes = 4096
-	startsRewrite := offset == 0 && length%pageBytes == 0 && length < info.Size
+	// Pages and buffers are multiples of blockBytes. The first row of a log, which a second can overtake, rarely is.
+	const blockBytes = 256
+	startsRewrite := offset == 0 && length%blockBytes == 0 && length < info.Size
 	isLog := isNearEnd && !startsRewrite && (wasLog || offset+length > info.Size)
 	if isLog || wasLog {
 		s.logFiles.add(info.FileID, isLog)
