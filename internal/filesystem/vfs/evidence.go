@@ -267,7 +267,8 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 	if err := t.describeWrites(check); err != nil {
 		return err
 	}
-	evidence.IsOwnSave = v.isOwnLocalSave(check.getOriginal(), check.client, check.found.Record)
+	// The record no longer says whether the device wrote all of the version that its series began on.
+	evidence.IsOwnSave = check.rewritten == nil && v.isOwnLocalSave(version, check.client, check.found.Record)
 	evidence.Programs = check.describePrograms()
 	hasSameSource := check.sourceKey != (namespace.Key{}) && check.sourceKey == savestep.GetRenameSource(check.key.DirectoryID, version)
 	if hasSameSource && !savestep.IsRenameAside(t, check.key, check.sourceKey) { // A document is no backup of its temporary file.

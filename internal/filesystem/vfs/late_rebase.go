@@ -148,8 +148,10 @@ func (v *Volume) sealLateRebase(ctx context.Context, review *record.SaveReview) 
 	}
 	rebase := review.Rebase
 	patch := patchedView{deviceView{getLoadedData(rebase.View), rebase.View.GetLayers()}, getData(review.Saved), decodeRanges(rebase.WrittenRanges), rebase.Size}
-	if patch.view.loaded.content = v.config.Cache.ResolveAlias(patch.view.loaded.content); len(v.config.Cache.GetHash(patch.view.loaded.content)) > 0 {
-		patch.view.loaded, _, err = v.locateOlder(ctx, key, patch.view.loaded, review.Replaced)
+	var isGuess bool
+	patch.view.loaded.content = v.config.Cache.ResolveAlias(patch.view.loaded.content)
+	if patch.view.loaded, isGuess, err = v.locateOlder(ctx, key, patch.view.loaded, review.Replaced); err == nil && isGuess {
+		err = errors.New("several stored versions fit the load record")
 	}
 	patch.view.visitSources(patch.written.listGaps(0, patch.size), func(source contentPrefix, _ byteRange) {
 		if err == nil && source.isKnown() {

@@ -343,6 +343,9 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 		if !found.Record.GetMayBeOtherDocument() {
 			setPrevious(plan.loaded, found.Record)
 		}
+		if found.Record.GetUnloadedDataId() == source.version.SaveId && isWrittenBy(source.version, h.client) { // It is still no whole save.
+			plan.loaded.UnloadedDataId, plan.loaded.HasLayers = source.version.SaveId, !lacksLayers(found.Record)
+		}
 		if found.Record.GetPartialReadSaveId() == source.version.SaveId {
 			plan.loaded.PartialReadSaveId, plan.loaded.PartialReadRanges = source.version.SaveId, found.Record.PartialReadRanges
 		}
