@@ -8,6 +8,6 @@
 - **Regression, fixed:** Once handles survived a kill, none was lost, so the FLUSH saved the block again. The loss was never the cause: the overwrite discards the earlier writes of any handle of that cache. The rule now also covers an open one, and ends at the truncation.
 - **Tests:** `TestTruncatingOpenDoesNotFlushCachedWritesOfOpenHandle`, `TestTruncatingOpenDoesNotFlushCachedWritesOfLostHandle`, `test/regression/run.py clients6-4`.
 - **Script:** `linux_client/overwrite_without_flush_of_open_loses_first_fsync.py` showed that.
-- **Second fix:** Linux 6.18 is such a kernel, by its source. That FLUSH now makes a durable draft, which is hidden for 1 s and withdrawn by a size of 0 that directly follows. The script above passes, and `TestFirstFlushOfOverwriteBesideOwnWriterIsSaved` failed before. No such kernel was run.
-- **Its cost:** one sync. On earlier kernels, a fault between that FLUSH and the size leaves the cached block as the version, with a notice.
+- **Second fix:** Linux 6.18 is such a kernel, by its source, but it first empties the file through the open handle. After that no FLUSH is skipped. `TestFirstFlushOfOverwriteBesideOwnWriterIsSaved` failed before. No cost was measured, and no such kernel was run.
+- **Built and undone:** Making every such FLUSH a draft that the size of 0 withdraws ([handles4-13](handles4-13.md)). So the script above, whose requests no known kernel sends, stays an expected failure.
 - **Still open:** on 6.18 an `fsync` before any write is skipped, as [clients-2](clients-2.md) requires for the same requests. `linux_client/first_fsync_of_empty_overwrite_is_skipped.py` is an expected failure.

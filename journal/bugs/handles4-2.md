@@ -3,6 +3,6 @@
 - **Found by:** a tester (a model), in a fix of [clients6-14](clients6-14.md) that was never released.
 - **Showed as:** a job wrote a new header and appended the same rows, and that write failed in every run.
 - **Cause:** the cut-off save was compared with writes to any later version.
-- **Fix:** it counts only until the file has a later version.
-- **Cost:** a rename or a change of metadata ends the comparison too.
+- **Fix:** it counts only until the file has other data.
+- **Cost:** none measured; see [handles4-14](handles4-14.md).
 - **Test:** `interrupted_saves/rerun_after_cut_off_save_cannot_append.py`, which the tester saw failing.

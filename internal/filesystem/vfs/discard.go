@@ -71,6 +71,9 @@ func (h *fileHandle) keepCutOffSave(ctx context.Context, cause string) error {
 // keepUnflushedWrites makes draft a cut-off save, unless its file is disposable. It needs no lock of a node.
 func (t *transaction) keepUnflushedWrites(draft *record.Draft, cause string) {
 	if version := draft.Version; !t.IsDisposable(namespace.NewKey(draft.DirectoryId, version.Name), version) {
+		if draft.WasTruncated && draft.Base != nil {
+			draft.OverwrittenDataId = namespace.GetDataID(draft.Base)
+		}
 		draft.Base = nil
 		t.addCutOffSave(draft, version.User, fmt.Sprintf("%s unflushed writes; the gateway keeps the file's %d bytes for recovery", cause, namespace.DataSize(version)))
 	}

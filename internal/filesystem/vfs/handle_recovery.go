@@ -272,7 +272,7 @@ func (v *Volume) keepAbandonedWrites(file *recoveredFile, log *recoveredLog) err
 		existing, err := t.GetLocal(makeLocalKey(cutOffTable, id))
 		if existing == nil && err == nil {
 			draft := &record.Draft{Id: id, DirectoryId: t.ResolveDirectoryID(cmp.Or(file.DirectoryId, namespace.RootID)), Version: version, Client: log.Client}
-			draft.WasTruncated = log.HasEmptied && log.Stream == ""
+			draft.Base, draft.WasTruncated = log.Base, log.HasEmptied && log.Stream == ""
 			t.keepUnflushedWrites(draft, "the gateway stopped with")
 		}
 		return err

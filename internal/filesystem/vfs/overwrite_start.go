@@ -21,7 +21,7 @@ type overwriteStart struct {
 	handle *fileHandle
 	// isRepeated is set after a withdrawal. Linux also flushes before every other change of the size.
 	isRepeated bool
-	// isFlushSkipped is set once skipFlush or ExpectTruncation has applied.
+	// isFlushSkipped is set once skipFlush has applied.
 	isFlushSkipped bool
 	// isFlushOwed is set after the withdrawal of a flush that an application may have asked for.
 	isFlushOwed bool
@@ -69,25 +69,6 @@ func (h *fileHandle) skipFlush() bool {
 		start.isFlushSkipped = true
 	}
 	return true
-}
-
-// TruncationExpecter is implemented by the handles of live files.
-type TruncationExpecter interface {
-	// ExpectTruncation precedes a Flush that may be a step of the client's open, although writes precede it. That flush is
-	// durable, but a Truncate to 0 that directly follows withdraws it.
-	ExpectTruncation(ctx context.Context) error
-}
-
-func (h *fileHandle) ExpectTruncation(ctx context.Context) error {
-	return h.runExclusive(ctx, func() error {
-		h.node.mu.Lock()
-		defer h.node.mu.Unlock()
-		if h.isDataStream() && h.session.isDirty() && h.session.hasEmptied {
-			h.node.endOverwriteStart()
-			h.node.overwriteStart = &overwriteStart{handle: h, isFlushSkipped: true}
-		}
-		return nil
-	})
 }
 
 // repeatWithdrawal follows the change of the size to 0 that has withdrawn the flush of withdrawn. It needs both locks.

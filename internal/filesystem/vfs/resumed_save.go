@@ -96,7 +96,7 @@ func (h *fileHandle) CheckResumption(ctx context.Context, data []byte, offset in
 	return v.compareWithCutOffSave(ctx, base, cutOff.Version, data, offset), time.Unix(0, cutOff.Version.SaveTime)
 }
 
-// findResumableSave returns the retained base of h and a longer, later cut-off overwrite, if a write of [start, end) is the one
+// findResumableSave returns the retained base of h and a longer cut-off overwrite of it, if a write of [start, end) is the one
 // that extends that base, and the session has replaced none of it. Otherwise it returns nil.
 func (h *fileHandle) findResumableSave(start, end int64) (base *record.Version, cutOff *record.Draft) {
 	h.node.mu.Lock()
@@ -111,7 +111,8 @@ func (h *fileHandle) findResumableSave(start, end int64) (base *record.Version, 
 		return nil, nil
 	}
 	cutOff = h.volume.recovery.cutOffOverwrites.findDraft(cutOffOverwriteKey{base.Metadata.GetFileId(), h.client.User})
-	if cutOff == nil || cutOff.Version.SaveTime <= base.SaveTime || namespace.DataSize(cutOff.Version) <= size || len(h.session.evidence.written.clip(size)) > 0 {
+	mayBeOverwritten := cutOff.GetOverwrittenDataId() == namespace.GetDataID(base) || base.MovedFrom != nil // A rename has another data ID.
+	if cutOff == nil || !mayBeOverwritten || namespace.DataSize(cutOff.Version) <= size || len(h.session.evidence.written.clip(size)) > 0 {
 		return nil, nil
 	}
 	h.volume.config.Cache.Retain(base.Content)

@@ -415,6 +415,8 @@ type Draft struct {
 	DatabaseDataIds []uint64 `protobuf:"fixed64,142,rep,packed,name=database_data_ids,json=databaseDataIds,proto3" json:"database_data_ids,omitempty"`
 	// In a pending delete: its client has failed to create the file again, so the file must not stay deleted.
 	IsRecreateRefused bool `protobuf:"varint,150,opt,name=is_recreate_refused,json=isRecreateRefused,proto3" json:"is_recreate_refused,omitempty"`
+	// In a cut-off save with was_truncated: the data ID of the version that it was to replace.
+	OverwrittenDataId uint64 `protobuf:"fixed64,151,opt,name=overwritten_data_id,json=overwrittenDataId,proto3" json:"overwritten_data_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -622,6 +624,13 @@ func (x *Draft) GetIsRecreateRefused() bool {
 		return x.IsRecreateRefused
 	}
 	return false
+}
+
+func (x *Draft) GetOverwrittenDataId() uint64 {
+	if x != nil {
+		return x.OverwrittenDataId
+	}
+	return 0
 }
 
 // HotJournal is a rollback journal that this gateway has published in the middle of its transaction.
@@ -1528,7 +1537,7 @@ const file_local_proto_rawDesc = "" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1a\n" +
 	"\bdocument\x18< \x01(\tR\bdocument\x12$\n" +
-	"\x0eearly_save_ids\x18= \x03(\x06R\fearlySaveIds\"\xc1\b\n" +
+	"\x0eearly_save_ids\x18= \x03(\x06R\fearlySaveIds\"\xf2\b\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x120\n" +
@@ -1557,7 +1566,8 @@ const file_local_proto_rawDesc = "" +
 	"\x12earlier_series_ids\x18\x8c\x01 \x03(\x06R\x10earlierSeriesIds\x123\n" +
 	"\x15replaces_flushed_data\x18\x8d\x01 \x01(\bR\x13replacesFlushedData\x12+\n" +
 	"\x11database_data_ids\x18\x8e\x01 \x03(\x06R\x0fdatabaseDataIds\x12/\n" +
-	"\x13is_recreate_refused\x18\x96\x01 \x01(\bR\x11isRecreateRefusedJ\x04\b\t\x10\n" +
+	"\x13is_recreate_refused\x18\x96\x01 \x01(\bR\x11isRecreateRefused\x12/\n" +
+	"\x13overwritten_data_id\x18\x97\x01 \x01(\x06R\x11overwrittenDataIdJ\x04\b\t\x10\n" +
 	"\"Q\n" +
 	"\n" +
 	"HotJournal\x12\x17\n" +

@@ -1,7 +1,6 @@
 package files
 
 import (
-	"context"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -191,13 +190,15 @@ type lossGuard struct {
 
 // guardAgainstLostWrites gives the new writable open o a lossGuard if it needs one. The caller holds n.mu.
 func (c *creation) guardAgainstLostWrites(n *node, o *open) {
+	// Linux 6.18 has emptied its cache and the file through another handle by now, and its next FLUSH is the application's.
+	isCacheEmpty := slices.ContainsFunc(n.opens, func(other *open) bool { return o.sharesCacheWith(other) && other.mayPrecedeOverwrite.Load() })
 	for _, other := range n.opens {
 		if other.guard != nil && o.sharesCacheWith(other) {
 			o.guard = other.guard
 			o.guard.isLifted = o.guard.isLifted || o.wasOverwritten
 		}
 		// The overwrite discards the writes that the other handle has sent, so its cached ones are as those of a lost handle.
-		if o.wasOverwritten && o.isLinux && o.sharesCacheWith(other) && other.access&writeDataAccess != 0 {
+		if o.wasOverwritten && o.isLinux && o.sharesCacheWith(other) && other.access&writeDataAccess != 0 && !isCacheEmpty {
 			o.mayFlushLostWrites = true
 		}
 	}
@@ -269,7 +270,7 @@ func (s *Server) admitChange(o *open, kind changeKind) error {
 	isEmptying, access := kind == changeToEmpty, accessOther
 	if isEmptying {
 		access = accessEmptying
-		o.takeFlushOfLostWrites() // Any later FLUSH is the application's.
+		o.skipFlushOfLostWrites() // Any later FLUSH is the application's.
 	}
 	if err := s.admitUnleasedAccess(o, access); err != nil || o.guard == nil {
 		return err
@@ -298,17 +299,9 @@ func (s *Server) admitFlush(o *open) error {
 	return s.admitChange(o, changeOfBytes)
 }
 
-// announceFlushOfLostWrites precedes a FLUSH through o. For open(O_TRUNC), Linux before 6.18 overwrites the file, writes its
-// cache back, flushes, and then sets the size to 0. From 6.18 on, the first FLUSH is the application's.
-func (o *open) announceFlushOfLostWrites(ctx context.Context) error {
-	if file, isFile := o.handle.(vfs.TruncationExpecter); o.takeFlushOfLostWrites() && isFile {
-		return file.ExpectTruncation(ctx)
-	}
-	return nil
-}
-
-// takeFlushOfLostWrites reports, once, whether a FLUSH through o may save only the cached writes of an earlier handle.
-func (o *open) takeFlushOfLostWrites() bool {
+// skipFlushOfLostWrites reports whether a FLUSH through o would save only the cached writes of an earlier handle. For
+// open(O_TRUNC), Linux before 6.18 overwrites the file, writes its cache back, flushes, and then sets the size to 0.
+func (o *open) skipFlushOfLostWrites() bool {
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
 	isFirstFlush, hasWritten := false, false

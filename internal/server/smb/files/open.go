@@ -70,7 +70,7 @@ type open struct {
 	readByteCount atomic.Int64
 	// hasEmptied means that the open has removed all data, so that its writes are a whole new content.
 	hasEmptied atomic.Bool
-	// mayPrecedeOverwrite is set with hasEmptied, until the open sets a time, as Linux does after a deliberate truncation.
+	// mayPrecedeOverwrite is set with hasEmptied, until another change through the open, or until it sets a time, as Linux does after a deliberate truncation.
 	mayPrecedeOverwrite atomic.Bool
 	// isRetired fails reads, because the client cache has advanced to a later version.
 	isRetired atomic.Bool

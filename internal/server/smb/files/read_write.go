@@ -196,6 +196,9 @@ func (s *Server) applyChange(ctx context.Context, o *open, kind changeKind, chan
 	if err := s.admitChange(o, kind); err != nil {
 		return s.convertError(err)
 	}
+	if kind != changeToEmpty {
+		o.mayPrecedeOverwrite.Store(false)
+	}
 	err := change()
 	if s.recordModification(o, true); kind == changeToEmpty {
 		s.recordRewrite(o)
@@ -270,11 +273,8 @@ func (s *Server) executeFlush(request *Request, o *open) wire.Status {
 	}
 	o.mayHaveUnsentPages.Store(false) // The kernel has waited for every earlier writeback.
 	// Directory operations are durable when they are acknowledged.
-	if !o.isDirectory {
+	if !o.isDirectory && !o.skipFlushOfLostWrites() {
 		request.Exchange.PrepareToBlock()
-		if err := o.announceFlushOfLostWrites(request.Context); err != nil {
-			return s.convertError(err)
-		}
 		if status := s.flushData(request.Context, o); status != wire.StatusSuccess {
 			return status
 		}

@@ -13,32 +13,15 @@ import (
 
 // From Linux 6.18 on, open(O_TRUNC) sends no FLUSH after its CREATE, and empties the file through an earlier handle first.
 func TestFirstFlushOfOverwriteBesideOwnWriterIsSaved(t *testing.T) {
-	for _, emptiesFirst := range []bool{false, true} {
-		runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
-			alice.connectAsLinux()
-			if earlier := alice.open("plan.dwg", forEditing.withLease(1)); emptiesFirst {
-				earlier.flush()
-				earlier.setSize(0)
-			}
-			file := alice.open("plan.dwg", forOverwriting.withLease(1))
-			file.write("v2")
-			file.flush()
-			applyFault()
-			bob.requireContent("plan.dwg", "v2")
-		})
-	}
-}
-
-func TestLaterTruncationWithdrawsNoFirstFlush(t *testing.T) {
-	runTwoSites(t, func(_ *testing.T, alice, bob, _ *testClient) {
+	runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
 		alice.connectAsLinux()
-		alice.open("plan.dwg", forEditing.withLease(1))
+		earlier := alice.open("plan.dwg", forEditing.withLease(1))
+		earlier.flush()
+		earlier.setSize(0)
 		file := alice.open("plan.dwg", forOverwriting.withLease(1))
 		file.write("v2")
 		file.flush()
-		file.flush() // Linux flushes before each change of the size.
-		file.setSize(0)
-		alice.session.End(EndConnectionLost)
+		applyFault()
 		bob.requireContent("plan.dwg", "v2")
 	})
 }
