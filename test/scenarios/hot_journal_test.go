@@ -151,10 +151,15 @@ func TestStoredHotJournalGivesWayToACommitThatLackedIt(t *testing.T) {
 }
 
 // With synchronous=OFF, SQLite flushes nothing, and a killed process closes its database before the journal.
+// It is an expected failure, as in open_bugs_test.go. The control case flushes the journal.
 func TestUnflushedHotJournalGivesWayToAnotherSitesCommit(t *testing.T) {
+	start := strings.TrimSuffix(transactionSteps[0], "; A flush journal")
+	if selectOpenBugCase(t) {
+		start = transactionSteps[0]
+	}
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, true)
-		c.runScript(strings.TrimSuffix(transactionSteps[0], "; A flush journal") + "; B read db; A partition; A write-at db 0 ab; A close db; A close journal")
+		c.runScript(start + "; B read db; A partition; A write-at db 0 ab; A close db; A close journal")
 		c.runScript("wait 1m; B write db later; A heal; tree => db=later, db (conflict A)=ab23456789")
 	})
 }

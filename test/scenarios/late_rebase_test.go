@@ -105,3 +105,24 @@ func TestOpenFileGetsTheDocumentOfALateRebase(t *testing.T) {
 		c.runScript("B open h f write; B write-at h 20000 edit*400; B close h; wait 1m; A read f => a*20000+edit*400")
 	})
 }
+
+func TestLaterPatchesOfAClosedEvictedFileEndInOneDocument(t *testing.T) {
+	const expected = "a*20000+edit1*400+edit2*400+edit3*400"
+	for _, faults := range [][2]string{{"wait 1s", "wait 1s"}, {"B partition", "wait 1s"}, {"B partition", "B crash"}} {
+		t.Run(fmt.Sprint(faults), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, true)
+				c.runScript("A write g " + expected + "; share f a*20000; A delete g; sync; wait 1m")
+				evictCache(c.gateways[1])
+				c.runScript("sync; A read f; A write f theirs*30000; sync; B.viewer read f; " + faults[0])
+				for index := range 3 {
+					c.runScript(fmt.Sprintf("B open h f write; B write-at h %d edit%d*400; B close h; wait 20s", 20000+400*index, index+1))
+				}
+				c.runScript(faults[1] + "; B heal; wait 1m; sync; A has-content " + expected + " => true; A has-content theirs*30000 => true")
+				conflictCount, err := c.runCommand([]string{"conflicts"})
+				require.NoError(t, err)
+				require.Contains(t, []string{"1", "2"}, conflictCount, "the document has the name or one copy")
+			})
+		})
+	}
+}

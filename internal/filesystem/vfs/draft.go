@@ -116,9 +116,7 @@ func (b *branch) recordDraft(c *commit, exclusions []*exclusion) error {
 			draft.DeferredDescriptor, draft.InterimDescriptor = deferred.draftDescriptor, deferred.interimDescriptor
 		}
 		if draft.IsDataModified && c.session != nil {
-			if dataIDs := v.listDatabaseDataIDs(file, author.client); len(dataIDs) > 0 {
-				draft.DatabaseDataIds = dataIDs
-			}
+			draft.DatabaseDataIds = v.listDatabaseDataIDs(file, author.client)
 		}
 		t.putRecord(makeLocalKey(flushedTable, draft.Id), draft)
 		t.holdDirectory(b, draft.DirectoryId)

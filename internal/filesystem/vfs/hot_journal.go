@@ -21,9 +21,6 @@ import (
 // hotJournalTable has the directory ID and the database's folded name as its key, and a HotJournal as its value.
 const hotJournalTable = 'J'
 
-// unknownDataID stands for the data of a database that was closed before the journal of its transaction was flushed.
-const unknownDataID = 0
-
 const hotJournalCheckDelay = 20 * time.Millisecond
 
 type hotJournalTracker struct {
@@ -110,16 +107,13 @@ func (t *transaction) trackHotJournal(key namespace.Key, draft *record.Draft, sa
 		return nil
 	}
 	database := getDatabaseKey(key)
-	if len(draft.DatabaseDataIds) == 0 || draft.DatabaseDataIds[0] == unknownDataID { // It may continue a journal that was published while its handle stayed open.
+	if len(draft.DatabaseDataIds) == 0 { // It may continue a journal that was published while its handle stayed open.
 		tracked, err := getRecord[record.HotJournal](t.View, makeHotJournalKey(database))
 		if tracked != nil && tracked.DataId == namespace.GetDataID(draft.Base) {
 			tracked.DataId = namespace.GetDataID(saved)
 			t.putHotJournal(database, tracked)
-			return nil
 		}
-		if err != nil || len(draft.DatabaseDataIds) == 0 {
-			return err
-		}
+		return err
 	}
 	state, err := getNameState(t.View, database)
 	if err != nil {

@@ -120,9 +120,6 @@ func (s *session) fillEvidence(draft *record.Draft, planned openfile.Draft) (cha
 	}
 	draft.WasTruncated, draft.IsLocked = evidence.wasTruncated, evidence.hasLocked || evidence.usesJournal
 	draft.UsesJournal = evidence.usesJournal
-	if draft.DatabaseDataIds = nil; s.isRollbackJournal && !s.stream.branch.node.hasZeroHeader {
-		draft.DatabaseDataIds = []uint64{unknownDataID}
-	}
 	isPartial := conflict.KeepsOtherBytes(planned.Size-own.clip(planned.Size).countBytes(), planned.Size)
 	hasLoaded := evidence.read.countBytes() >= conflict.GetLoadBytes(planned.Size, 0)
 	draft.HasUnloadedWrites = hasOtherWrites && isPartial && planned.Size > 0 && !hasLoaded

@@ -40,6 +40,7 @@ def run_test(cluster):
     ana.reconnect()
     viewer = london.connect("mallory")
     require(wait_until(lambda: viewer.read_file(PATH) == remote_document), "london has the remote save")
+    viewer.read(viewer.open(PATH))  # An open file keeps the mix, so the document becomes a copy.
     stream_path = save_increment("increment 1") + ":comment"
     bob.write_file(stream_path, COMMENT)
     require(wait_until(lambda: viewer.read_file(stream_path) == COMMENT), "london has the stream")
