@@ -411,7 +411,6 @@ type Draft struct {
 	// An earlier state of this draft had modified data.
 	ReplacesFlushedData bool `protobuf:"varint,141,opt,name=replaces_flushed_data,json=replacesFlushedData,proto3" json:"replaces_flushed_data,omitempty"`
 	// In the rollback journal of an open SQLite transaction: the data IDs of the versions on which its client writes the database.
-	// A single 0 means that they are unknown.
 	DatabaseDataIds []uint64 `protobuf:"fixed64,142,rep,packed,name=database_data_ids,json=databaseDataIds,proto3" json:"database_data_ids,omitempty"`
 	// In a pending delete: its client has failed to create the file again, so the file must not stay deleted.
 	IsRecreateRefused bool `protobuf:"varint,150,opt,name=is_recreate_refused,json=isRecreateRefused,proto3" json:"is_recreate_refused,omitempty"`
