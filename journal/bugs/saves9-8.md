@@ -9,3 +9,7 @@
 - **Second fix:** Partial reads through other handles are recorded ([saves10-1](saves10-1.md)). Writes that lie within them go on top of the current version, and the loaded version with them is a conflict copy.
 - **Its cost:** That second copy, which is needless for a record update. A stale editor whose bytes a previewer has read finds its document in it, and not under the name.
 - **Its test:** `databases_and_logs/record_edit_without_read_reverts_file.py`, which failed before, and `stale_patches.txt`.
+
+## Undone
+
+- **Tried:** The second fix is undone: after a preview, a plain save left a mix under the name, and a later one was in no whole document ([handles5-3](handles5-3.md), saves11-4). Here the colleague's records are at least in a copy. Its script is an expected failure again.

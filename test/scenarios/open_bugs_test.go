@@ -63,3 +63,5 @@ func TestStalePatchWithAHeaderInOneOfficeMakesACopy(t *testing.T) {
 func TestOldPathTakesNoNewFile(t *testing.T) { runOpenScenarios(t, "old_path_create") }
 
 func TestOpenNewFileHidesNoRemoteSave(t *testing.T) { runOpenScenarios(t, "open_new_file") }
+
+func TestCopyGetsLaterLockedIncrements(t *testing.T) { runOpenScenarios(t, "locked_increments") }

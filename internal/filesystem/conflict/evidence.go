@@ -174,8 +174,6 @@ type PatchEvidence struct {
 	IsIncrement bool
 	// HasRead is set if the handle has read any of the version.
 	HasRead bool
-	// IsReadElsewhere is set if the device has read all of the written ranges through other handles.
-	IsReadElsewhere bool
 	// FollowsPatch is set if the device has updated the file in place since it last loaded it.
 	FollowsPatch bool
 	// IsBesideWriter is set if another device has saved the file while the handle was open.

@@ -218,9 +218,9 @@ func decidePatch(evidence Evidence, compare Comparer) Decision {
 		return markReplaced
 	}
 	// After a read of a change, the written bytes may include it. Beside another writer, the version may hold earlier writes
-	// of this handle. A program that reads a header may have read its record through another handle.
+	// of this handle.
 	followsView := origin == OriginOlder && !patch.IsBesideWriter && compare(CompareReadPages) == OriginOlder
-	return Decision{Verdict: VerdictDiverged, Rebases: followsView && (!patch.HasRead && !patch.IsReadElsewhere || patch.IsIncrement)}
+	return Decision{Verdict: VerdictDiverged, Rebases: followsView && (!patch.HasRead || patch.IsIncrement)}
 }
 
 // decideSharedWrite judges a handle that reads the writes of other devices, as on any file server. Its device may still lack

@@ -68,8 +68,9 @@ func (t *transaction) scheduleLateRebase(check *saveCheck, patch patchedView) {
 	loaded := patch.view.loaded
 	view := &record.LoadRecord{Content: loaded.content, StreamBytes: loaded.content.GetSize() - loaded.size, Layers: patch.view.layers}
 	writes := check.evidence.Patch
-	mayTakeName := check.Rebases || writes.OverwritesData && !writes.IsLocked && !writes.HasRead && !writes.IsReadElsewhere && !writes.IsBesideWriter
-	mayTakeName = mayTakeName && patch.size <= patch.saved.size
+	mayTakeName := check.Rebases || writes.OverwritesData && !writes.IsLocked && !writes.HasRead && !writes.IsBesideWriter
+	// The copy of the colleague's version, which an earlier patch has made, may have been deleted since.
+	mayTakeName = mayTakeName && patch.size <= patch.saved.size && !check.followsViewCopy()
 	t.putReview(&record.SaveReview{
 		SaveId: version.SaveId, DirectoryId: check.key.DirectoryID, Client: encodeClient(check.client), Saved: version, Replaced: check.replaced.version,
 		AwaitsRecords: true, Rebase: &record.LateRebase{View: view, WrittenRanges: encodeRanges(patch.written), Size: patch.size, MayTakeName: mayTakeName},

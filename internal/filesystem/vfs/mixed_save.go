@@ -42,7 +42,7 @@ func (h *fileHandle) keepMixedSaves(ctx context.Context) error {
 func (t *transaction) keepUnrebasedPatch(check *saveCheck) error {
 	origin, isCompared := check.origins[conflict.CompareWrittenRanges]
 	patch := check.evidence.Patch
-	isUncachedPatch := isCompared && origin == conflict.OriginUnknown && !patch.IsLocked && (patch.IsIncrement || !patch.HasRead && !patch.IsReadElsewhere)
+	isUncachedPatch := isCompared && origin == conflict.OriginUnknown && !patch.IsLocked && (patch.IsIncrement || !patch.HasRead)
 	isStalePatch := check.Verdict == conflict.VerdictDiverged && (origin == conflict.OriginOlder || isUncachedPatch)
 	if !isStalePatch || check.Rebases || check.rebased != nil || patch.IsBesideWriter {
 		return nil
@@ -67,6 +67,6 @@ func (t *transaction) keepUnrebasedPatch(check *saveCheck) error {
 		t.addCutOffSave(&record.Draft{Id: version.SaveId, DirectoryId: check.key.DirectoryID, Version: version}, version.User, detail)
 		return nil
 	}
-	version.Site, version.LineId, check.viewCopyLineID = t.volume.config.Replica.Site(), version.SaveId, version.SaveId
+	version.Site = t.volume.config.Replica.Site()
 	return t.keepUnmerged(replacement{client: check.client, directoryID: check.key.DirectoryID, version: version, kind: replacesState})
 }

@@ -80,7 +80,6 @@ func (t *transaction) describeWrites(check *saveCheck) (err error) {
 		OverwritesUnloadedData: len(check.listUnloadedWrites()) > 0,
 		OverwritesUnreadData:   len(listUnreadRanges(draft).clip(size)) > 0,
 		IsLocalVersion:         t.volume.isLocalVersion(check.found, cmp.Or(draft.FirstBase, check.getOriginal())),
-		IsReadElsewhere:        len(written) > 0 && len(written.subtract(check.otherReads)) == 0,
 	}
 	evidence.WasJudged = evidence.WasJudged || check.followsViewCopy()
 	if evidence.Patch.IsLocalVersion && evidence.Patch.OverwritesUnreadData && check.isPartial() && check.found.state == conflict.RecordOther {

@@ -29,11 +29,12 @@ func isDecided(attempted []*record.Change, entry *record.Entry) bool {
 	return entry.GetGeneration() > getAttempt(attempted).BaseGeneration || followsRestoredBucket(attempted, entry)
 }
 
-// followsRestoredBucket reports whether entry is a change that was made after those of attempted, and is not their base. Without a
+// followsRestoredBucket reports whether entry races attempted, and cannot precede the object that its put expects. Without a
 // later generation, it is in a restored backup, which has issued the generation of the attempt again.
 func followsRestoredBucket(attempted []*record.Change, entry *record.Entry) bool {
-	isLater := entry.GetVersion().GetSaveTime() > getLastVersion(attempted).SaveTime
-	if entry.GetGeneration() == 0 || !isLater || entry.Etag == getAttempt(attempted).ExpectedEtag {
+	attempt := getAttempt(attempted)
+	mayPrecede := entry.GetGeneration() < attempt.BaseGeneration && entry.GetVersion().GetSaveTime() <= getLastVersion(attempted).SaveTime
+	if entry.GetGeneration() == 0 || mayPrecede || entry.Etag == attempt.ExpectedEtag {
 		return false
 	}
 	_, isRacing := replica.FindRace(attempted, entry)
