@@ -1,6 +1,6 @@
 # Finds, and how many of them a fix caused
 
-Models tested the unchanged programs as separate processes. Each tester worked for 12 to 35 minutes, on a machine at a load average of 30 to 160.
+Models tested the unchanged programs as separate processes. Each tester worked for 12 to 50 minutes, on a machine at a load average of 30 to 160.
 
 ## The first batch of fixes after df049876
 
@@ -31,6 +31,31 @@ The directory fixes did worst. They repair a race after the fact, by moving and 
 - 1c9f3bfe renamed a case of `TestRules`, so its mutation selected no test. It now names the case that fails without the rule.
 - `restore_new_directory.py` failed once, most likely with programs that had no `docs/` beside them, so that the harness ran an older backup script. It then passed 6 of 6 runs.
 
+## The second batch
+
+Testers made 57 finds: 28 in the first batch's code, of which its fixes caused 7, and 29 in the second's, of which its fixes caused 15. Existing tests caught 4 more regressions.
+
+## The third batch
+
+| Tested | IDs | Finds | Caused by a fix |
+|---|---|---|---|
+| The second batch: recorded histories, damage, `gc` in an absence | history9 | 8 | 1 |
+| The second batch: clients, directory races, access | clients10 | 10 | 3 |
+| The second batch: backup, restore, export, upgrade | operator10 | 16 | 1 |
+| The fixes of the tools and directories | tree4 | 8 | 2 |
+| Those of interrupted saves and readers | handles4 | 14 | 11 |
+| Those of stale saves and damage | saves11 | 10 | 6 |
+| The repairs of those | late4, handles5 | 9 | 7 |
+
+So 26 of the 41 finds in this batch's code came from its fixes. Two seeds, a run under load and a review of the changed tests showed five more bugs.
+
+Rules that guess a program's intent from its requests did worst. Those for leads-9, saves9-10, simulation-1, saves9-8, saves11-4 and half of pairs8-2 each passed their own tests, then broke plain use within an hour of testing, and are undone.
+Two of them lost an edit in silence, because a later save relied on a conflict copy that a user had removed. The fixes that record a fact or refuse a request held better.
+
+No tester has tried the last undos of stale patches, the fixes of late4-3, seeds-910122, handles4-13 and handles4-14, or those of pairs-1, clients1-10, limits-1, K27 and reclaim-1.
+
+At a1126705, 4,000 plain seeds, 1,200 with pairs and 2,259 with pairs and SMB clients passed. Of 2,621 with SMB clients, [one failed](bugs/seeds-1310000407.md).
+
 ## Not run on this code
 
-The 1,000-fault check, a sweep of more than 2,500 seeds, the 40 GB backlog, and the rename of 80,000 files after the last directory fixes. The leaks below format version 4 end because such a volume is now raised at once; their scripts have not run on a volume that 9e351ba wrote.
+The 1,000-fault check, a sweep of 100,000 seeds, the 40 GB backlog, and the rename of 80,000 files. The leaks below format version 4 end because such a volume is now raised at once; their scripts have not run on a volume that 9e351ba wrote.
