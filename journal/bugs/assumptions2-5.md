@@ -9,3 +9,4 @@
   A deliberate emptying from Linux reaches other offices 1 to 2 s later. `TestEmptyingBeforeOverwriteIsNotPublished` failed before. No such kernel was run.
 - **Fix:** an overwrite by that Linux computer withdraws the draft, unless it has been published or its data opened. The script and the stricter `TestEmptyingBeforeOverwriteIsNotPublished` failed before.
 - **Its cost:** one sync. A deliberate emptying that such an overwrite follows within 2 s is undone if that is cut off, as a delete before a create is.
+- **Expected failure:** `linux_client/listing_before_cut_off_overwrite_leaves_empty_file.py` shows what remains.

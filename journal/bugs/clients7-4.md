@@ -7,3 +7,4 @@
 - **Test:** `test/regression/run.py clients7-4`.
 - **Second fix:** A durable handle's record has those hashes, at one more journal record for each such append. A kill between the write and that record still fails its replay.
   `restarts/replayed_append_after_restart_fails_append_only_log.py` failed before.
+- **Expected failure:** `smb_protocol/smb2_resent_append_fails_append_only_log.py` shows what remains.

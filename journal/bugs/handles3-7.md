@@ -6,3 +6,4 @@
 - **Why the fix stays:** without it, that computer silently lost its own edits.
 - **Test:** `linux_client/nolease_reader_mixes_versions.py`, an expected failure.
 - **Later fix:** That script now passes, since [a sequential read ends in its version](../superseded-reads.md). That page has the cost, and what remains.
+- **Expected failure:** `linux_client/nolease_reader_that_seeks_mixes_versions.py` shows what remains.

@@ -7,3 +7,4 @@
 - **Then still open:** a kill within that second, a directory's stream, and a failed write, whose refusal the scenario `a refused write is not forgotten` demands. `restarts/restart_refuses_handle_with_failed_write.py` showed that.
 - **Second fix:** a refusal that changed no byte, as for a lock, a limit or the backlog, is recorded with the session. The handle is reclaimed, and its save fails until the write is repeated. That script and `TestRefusedWriteOutlastsRestart` failed before, and the scenario now demands the failed FLUSH and CLOSE. No cost was measured.
   A write that the journal has failed may be in the buffer in part, so its handle is still refused.
+- **Expected failure:** `restarts/restart_refuses_handle_of_directory_stream.py` shows what remains.

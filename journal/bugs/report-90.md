@@ -7,3 +7,4 @@
 - **Cost:** one pass over the directory's open files for each new lock record; not measured.
 - **Limit:** for an application that keeps no writable handle, the old choice stands.
 - **Test:** `open_files/presence_names_previewed_neighbor.py`, which failed before.
+- **Expected failure:** `open_files/presence_names_neighbor_without_writable_handle.py` shows what remains.

@@ -17,3 +17,4 @@ and is then read and patched, as on a file server. These cases were not run on t
 - **Not tried:** Applying the later writes to both contents, and keeping the session's own as a copy.
 - **Test:** `test/regression/run.py review-1`.
 - **Later fix:** A clean, displaced session merges the closed save, and its own content is [kept and reported](../interleaved-saves.md) if it goes on writing. A session that has yet to write offset 0 of an emptied file still reads its own content.
+- **Expected failure:** `open_files/flushed_save_that_reads_closed_save_mixes.py` shows what remains.

@@ -15,3 +15,4 @@
 - **Last fix:** An overwrite that has emptied the file, read a colleague's longer save and then written from offset 0 kept that save's tail, with no report. The requests are those of a turn at a shared file, so the name keeps a file server's result.
   The overwrite's own bytes are now reported (`isolateRefill`), and two cases of `TestRules` fail without that. Needless notices in the model's `turns` rose from 175 to 195 of 3,780, and from 86 to 96 of 1,890 with every flush published.
 - **Remains:** No report if both lock, if the gateway restarts before the close, or for a device that wrote at most half of the file. The first and the last are the requests of a database. Journaling the second buffer was not tried.
+- **Expected failure:** `open_files/locking_saves_in_place_mix_without_report.py` shows what remains.

@@ -8,3 +8,4 @@
 - **Test:** `test/regression/run.py saves9-4` and `TestLockingReaderSeesEachUpdateAfterARead`.
 - **Expected failure:** `open_files/reader_that_locks_each_part_mixes_unlocked_save.py` shows what remains.
 - **Later fix:** That script now passes, since [a sequential read ends in its version](../superseded-reads.md). That page has the cost, and what remains.
+- **Expected failure:** `open_files/reader_that_locks_and_seeks_mixes_unlocked_save.py` shows what remains.
