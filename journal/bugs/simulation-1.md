@@ -11,3 +11,4 @@
 
 `macos_client/macos_upgraded_handle_reads_unfinished_save.py` shows what remains of simulation-1, as an expected failure.
 The upgraded handle [finished its reader's sequential read in the earlier version](../superseded-reads.md), which passed that script. It was undone, since it lost an update: [handles4-1](handles4-1.md).
+`open_files/overlapping_save_leaves_copy_of_flushed_part.py` is the expected failure of simulation-3.

@@ -7,3 +7,4 @@
 - **Tests:** `test/regression/run.py stall2-4`.
 - **Costs and limits:** The writer of a log that was opened that way, and never flushed, fails once another computer empties it.
 - **Later fix:** A save that queries the size and writes its header after a colleague's unfinished truncation is [reported whole](../interleaved-saves.md).
+- **Expected failure:** `interrupted_saves/size_query_before_header_mixes_with_truncation.py` shows what remains.
