@@ -12,3 +12,4 @@
 - **Another office's change beneath a colleague's patch** counted as this office's. A name's local state now keeps the last such version, and a patch of its unread changes gets the copy. Test: `stale_patches.txt`, which failed without it. Cost: one lookup at each save; a database without a journal file that reuses such a page gets a copy.
 - **Remains:** A locked patch of a change from the same office: see [saves9-2](saves9-2.md).
 - **Two loads that overlap in time** excused it too. `TestPatchAfterPartialReadsIsJudgedByAllOfThem` generates reads through several handles, and failed in 2 of 60 seeds. The second load now marks as unread what no closed handle has read.
+- **Expected failure for what is open:** `stale_saves/locked_patch_of_local_save_gets_no_copy.py`.

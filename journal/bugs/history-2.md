@@ -27,3 +27,4 @@
 - **Cost:** A device that opens a document with such a name only by path keeps getting its own copy, for up to 30 days.
 - **Remains:** After 5 minutes and a listing or a restart, it reads the other file under that name.
 - **Test:** `open_files/slow_program_reads_other_offices_temporary_file.py`, which failed without the fix.
+- **Expected failure for what is open:** `open_files/temporary_file_reads_other_office_after_restart.py`.

@@ -8,3 +8,5 @@
 - **Second fix:** A run on the Samba server reads the share's options with `testparm`, and reports those that limit access. It makes no copy of a link whose target is in a closed directory that the share does not list.
   Cost: on another host, every run from Samba has a `source` problem, and exits with 3. There, such a link is still copied. The options are reported, not applied.
   `migration/migration_exposes_target_of_link.py` now passes, and `migration/wide_link_exposes_closed_target.py` fails at df049876.
+- **Expected failure for what is open:** `migration/remote_run_exposes_target_of_wide_link.py`.
+- **Expected failure for what is open:** `migration/valid_users_is_not_applied.py`.

@@ -6,3 +6,4 @@
 - **Fix:** The transfer goes to this site's own destination first (`findStreamTarget`). No cost was measured.
 - **Remains:** Racing renames of one file still leave it under both names. Their number was not measured.
 - **Test:** `TestTagOfAFileThatIsRenamedBackFollowsARacingRename`, which failed in 10 of 10 runs without the fix.
+- **Expected failure for what is open:** `renames/racing_rename_chains_duplicate_file.py`.

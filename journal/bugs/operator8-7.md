@@ -6,3 +6,4 @@
 - **Rejected:** The link count. A symbolic link's target can have a hard link outside the share, and assuming a hard link would expose it.
 - **Fix:** A run on the Samba server asks its disk which names are symbolic links. Cost: one `lstat` for each file. On another host the copy is still closed, with a report.
 - **Test:** `migration/hard_link_closes_public_file.py`, which failed before the fix.
+- **Expected failure for what is open:** `migration/remote_run_closes_public_file_with_hard_link.py`.

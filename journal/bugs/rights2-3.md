@@ -8,3 +8,4 @@
 - **Test:** `test/regression/access/many_acl_changes_close_imported_history.py`, and `TestPastDescriptorSurvivesTrimmedChanges`.
 - **Second fix:** That of [rights-6](rights-6.md) needs no list of changes. The remainder applies only to versions that df049876 replaced, for which no record exists; opening those would be a leak.
   `access/move_opens_deleted_import.py` failed without the fix.
+- **Expected failure for what is open:** `access/acl_changes_of_earlier_release_close_imported_history.py`.

@@ -5,3 +5,4 @@
 - **Cause:** With `nt acl support = no` or `acl_xattr:default acl style = everyone`, Samba shows an open ACL and enforces the mode.
 - **Fix:** Those options, and `preexec close`, are a `source` problem. The copy is still open. Cost: none measured.
 - **Test:** `migration/migration_opens_files_of_share_without_acls.py`, which the tester saw fail.
+- **Expected failure for what is open:** `migration/share_without_acls_gets_open_copies.py`.

@@ -5,3 +5,4 @@
 - **Cause:** The save may have set the size that the current version had already, so the document's size is unknown, and none was built.
 - **Fix:** It is built with the loaded size, as a conflict copy. The name keeps the mix. Cost: that copy.
 - **Test:** `stale_saves/stale_patch_of_shorter_version_has_no_document.py`, and a case of `stale_patches.txt`.
+- **Expected failure for what is open:** `stale_saves/stale_patch_of_shorter_version_leaves_mix.py`.

@@ -10,3 +10,4 @@
 - **Expected failure:** `open_files/unflushed_save_beside_append_is_not_reported_once.py` has the steps of the first attempt, which now give two reports.
 - **Third fix:** A load through another handle now counts while the device's own unflushed writes cover at most half of the file. Needless notices in `turns` rose from 740 to 744. A case of `TestRules` failed without it.
 - **Remains:** A device that had itself rewritten the file, unflushed, sends the requests of `whole rewrites in turn are not reported`.
+- **Expected failure for what is open:** `open_files/unflushed_save_between_two_rewrites_is_not_reported.py`.

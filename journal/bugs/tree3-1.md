@@ -12,3 +12,4 @@
 - **Remains:** If the move is published before the delete is accepted, as in the first 10 s of an outage, empty directories can come back, with a report. Files do not ([clients10-6](clients10-6.md)).
 - **Tests:** `directories/late_removal_of_swapped_directory_restores_files.py` failed without the fix. `TestMoveAndDeleteOfATreeEndWithWhatTheMoverHad` has the case too.
 - **A rare test failure:** The first fix waited without end for a removal behind a large upload, so `TestRemovalBehindALongUploadDelaysNoSave` saw the sites idle just before the restore, in 1 of 100 runs. That wait now ends after 4 s, and 300 runs passed.
+- **No expected failure:** The scenario `A partition; A rename p q; wait 3s; A delete-tree q; B delete-tree p; wait 15s; A heal`, on a shared `p` with a file and an empty directory, brought `q/` back in 6 of 12 runs. No variant with other delays, latencies, refused puts, a partition after the first put or a restart showed it in more.
