@@ -8,3 +8,4 @@
 - **Test:** `restarts/restart_copies_deleted_file_with_flushed_stream.py`, which failed before.
 - **Second fix:** each version in which the deleting device writes only streams updates that record, and its flush is published at once. A kill while a lock still hides the flush can give the copy.
   `restarts/restart_copies_deleted_file_with_locked_stream.py` and `TestStreamFlushedAfterDeleteLeavesNoCopyAfterRestart` failed before.
+- **Remainder not reproduced:** 16 orders of lock, write, flush, delete and unlock, on a new and on an existing stream, gave no copy after a kill at once or 3 s later, or after two kills. The handles were reclaimed and closed. With the stream's handle not reclaimed, no copy appeared within 28 s, before that handle expired.
