@@ -12,3 +12,4 @@
 - **Later fix:** A read of an arriving version is compared with the cached one, if that is no longer. The user keeps the cached version until a read has other bytes, or fails. That script failed before and passes now.
   A first build without the rule for failed reads was refuted by the scenario above, whose resumed copy got the end of the file. The cost is the comparison, which was not timed.
   A user who has read new bytes still gets the error, since the alternative goes backwards.
+- **Expected failure:** `open_files/failed_reader_loses_cached_version.py` shows the read that fails after one of shared bytes.

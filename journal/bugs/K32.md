@@ -10,3 +10,4 @@
 - **Failed attempt:** A read gave up its permit after 2 s while other requests were answered. `TestIntentThatClosesWhileItsTaskWaitsIsNotRead` forbids the additional reads.
 - **Second fix:** Up to 16 intents that become due while all permits are taken have their own, at the cost of 16 more requests in flight. `TestFirstHangingEntryReadsDoNotDelayOtherIntents` failed before.
 - **Remains:** An intent that becomes due together with the hanging ones, or among more than 16 later ones, still waits 10 s for each 64.
+- **Expected failure:** `feed/second_burst_of_hanging_reads_delays_change.py` shows the burst of more than 16 later intents.

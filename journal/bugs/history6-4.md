@@ -12,3 +12,4 @@
 - **Tests:** `TestPublishedDraftGivesWayToItsSuccessor`, `TestPublishedDraftGivesWayToTheRollbackOfAReclaimedHandle`, `pairs/split_replaces_completed_save_by_its_first_flush.py`, `pairs/split_undoes_locked_rollback.py`.
 - **Third fix:** A new file leaves no tombstone, so the member [records its delete](pairs7-1.md#second-fix-the-former-primary-deletes-the-journal), at the cost given there.
   Tests: `TestPublishedNewFileGivesWayToTheDeleteOfItsWriter`, and `pairs/split_revives_deleted_new_file.py`, which failed before. A draft that is renamed or replaced during the split is not covered.
+- **Expected failure:** `pairs/split_revives_replaced_new_file.py` shows a draft that is replaced while it is open. Four sequences with a rename, and a replacement after the close, left no extra file.

@@ -7,3 +7,4 @@
 - **Cost:** A file that was deleted on purpose, and whose name then got a damaged save, stays.
 - **Remains:** If the removal was stored or attempted by itself, the earlier version is only in the history or under its backup name.
 - **Tests:** `TestDamagedSaveLeavesTheStoredDocument`, and `damage/damaged_save_removes_stored_document.py`, which the tester saw fail.
+- **Expected failure:** `damage/damaged_save_keeps_stored_rename_aside.py` shows what remains.

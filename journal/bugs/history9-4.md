@@ -7,3 +7,4 @@
 - **Cost:** The journal keeps such a save, and `drain` waits, for as long as the check takes.
 - **Remains:** A restart during the check still ends it.
 - **Tests:** `damage/slow_check_loses_rewrite_beyond_cache.py`, which the tester saw fail, also with `--close-office`.
+- **Expected failure:** `damage/restart_ends_slow_check_of_rewrite.py` shows what remains.

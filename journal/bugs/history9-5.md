@@ -7,3 +7,4 @@
 - **Cost:** That version's extents stay in memory as long as the blob.
 - **Remains:** A restart forgets that version, so a flush that is unstored then is dropped with a report.
 - **Tests:** `TestDamageToTheStoredBytesOfAnOpenFileLosesNoFlush`, and `damage/damaged_cache_discards_later_flushes.py`, which the tester saw fail.
+- **Expected failure:** `damage/restart_discards_flush_on_damaged_cache.py` shows what remains.

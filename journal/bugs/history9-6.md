@@ -7,3 +7,4 @@
 - **Cost:** A start or takeover reads up to 64 MiB for each open file; the time was not measured.
 - **Remains:** Beyond those 64 MiB only a missing or truncated blob is noticed.
 - **Tests:** `TestHandleWithDamagedWritesIsNotReclaimed`, and `damage/handle_is_reclaimed_after_journal_damage.py`, which the tester saw fail, also with `--missing-blob`.
+- **Expected failure:** `damage/large_handle_is_reclaimed_after_damage.py` shows what remains.

@@ -7,3 +7,4 @@
 - **Cost:** A start lists `cache/` and scans the cache's queues; the time was not measured.
 - **Remains:** A pin does not notice a corrupt or truncated file until something reads it.
 - **Tests:** `TestContentIsCachedAgainAfterTheLossOfItsFiles`, which failed without the fix, and `damage/refetched_file_is_not_cached.py`.
+- **Expected failure:** `damage/pin_keeps_corrupt_cache_file.py` shows what remains.

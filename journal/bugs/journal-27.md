@@ -7,3 +7,4 @@
 - **Rejected:** Giving the account another SID. Sites that had not seen the removal would give it the old one.
 - **Remains:** A gateway that never started without the name, as when the account is replaced in one edit, sees only a changed password.
 - **Test:** `access/new_account_inherits_access_of_former_user.py`, which failed before the fix. It demanded a refused read, and now demands a refused logon.
+- **Expected failure:** `access/replaced_account_inherits_access.py` shows what remains.

@@ -6,3 +6,4 @@
 - **Cost:** About 30 bytes per record.
 - **Remains:** Shares are per device and user, so a client with a new GUID gets a new one. Unflushed writes, and content that df049876 has recorded, have no owner after a restart.
 - **Test:** `TestHeavyWriterKeepsItsJournalShareAcrossARestart`, which failed before.
+- **Expected failure:** `restarts/new_guid_renews_journal_share.py` shows the new GUID.

@@ -18,3 +18,4 @@
 - **Failed attempt:** Holding the database only until the index was current. That counts for 10 s after the last poll, so the commit of a short split went first.
 - **Cost:** In a pair, two more local writes for each such delete, and a background sync per name and second; the time was not measured. A former primary whose successor is down stores that database in its recovery, 10 s later.
 - **Tests:** `TestFormerPrimaryDeletesThePublishedJournalOfItsCommit` and `pairs/failed_successor_leaves_sqlite_journal.py`. The script now queries as soon as the commit is visible, instead of 5 s after another file is. It fails at df049876.
+- **Expected failure:** `pairs/late_sqlite_journal_undoes_commit.py` shows what remains.

@@ -8,3 +8,4 @@
 - **Test:** `test/regression/access/grant_opens_deleted_import.py`.
 - **Second fix:** From format version 5, the save or delete that replaces such a version records what it inherited, in its entry object, and history uses that. Cost: one descriptor in that object and its feed record.
   Only what df049876 replaced is still reconstructed. `access/move_opens_deleted_import.py` failed without the fix.
+- **Expected failure:** `access/move_opens_import_deleted_by_previous_release.py` shows the move after a delete by df049876.
