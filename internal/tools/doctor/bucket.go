@@ -129,13 +129,17 @@ func (c bucketChecker) checkOrigin(ctx context.Context) Finding {
 // from these credentials.
 func (c bucketChecker) checkPermissions(ctx context.Context) Finding {
 	key := fmt.Sprintf("probes/%016x", platform.System{}.Uint64())
-	version, err := c.store.Put(ctx, key, []byte("permissions"), objectstore.Condition{})
+	var version objectstore.Version
+	err := retryOnce(func() (err error) {
+		version, err = c.store.Put(ctx, key, []byte("permissions"), objectstore.Condition{})
+		return err
+	})
 	if err != nil {
 		return c.newRequestProblem(err)
 	}
 	_, listError := c.store.List(ctx, objectstore.ListOptions{Prefix: key})
 	_, versionsError := c.store.ListVersions(ctx, objectstore.ListOptions{Prefix: key})
-	deleteError := c.store.Delete(ctx, key, version.VersionID)
+	deleteError := retryOnce(func() error { return c.store.Delete(ctx, key, version.VersionID) })
 	switch err := errors.Join(listError, versionsError); {
 	case err != nil:
 		return c.newRequestProblem(err)
@@ -147,6 +151,14 @@ func (c bucketChecker) checkPermissions(ctx context.Context) Finding {
 		return c.newRequestProblem(deleteError)
 	}
 	return newPass("can read, write and list, and cannot delete versions")
+}
+
+// retryOnce repeats a request that got no answer. The store may just have closed an idle connection, and net/http then repeats only reads.
+func retryOnce(send func() error) error {
+	if err := send(); err == nil || objectstore.IsClassified(err) {
+		return err
+	}
+	return send()
 }
 
 func (c bucketChecker) checkClock(ctx context.Context) Finding {

@@ -1,13 +1,18 @@
 package doctor
 
 import (
+	"context"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/server/config"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/objectstore/memstore"
 	"sitefs/testbed/store/storetest"
 )
 
@@ -40,4 +45,22 @@ func TestFindsEachProblem(t *testing.T) {
 		"volume": SeverityError, "versioning": SeverityOK, "administrators": SeverityWarning, "conditional writes": SeverityOK, "lifecycle rules": SeverityError,
 		"permissions": SeverityWarning, "clock": SeverityOK, "disk": SeverityError, "sequencer": SeverityError, "object lock": SeverityOK, "origin": SeverityOK,
 	}, actual)
+}
+
+// resettingStore resets the connection of its first delete, and denies the later ones.
+type resettingStore struct {
+	objectstore.Store
+	deleteCount int
+}
+
+func (s *resettingStore) Delete(context.Context, string, string) error {
+	if s.deleteCount++; s.deleteCount == 1 {
+		return syscall.ECONNRESET
+	}
+	return objectstore.ErrAccessDenied
+}
+
+func TestOneResetConnectionIsNoProblem(t *testing.T) {
+	finding := bucketChecker{store: &resettingStore{Store: memstore.New(time.Now)}}.checkPermissions(t.Context())
+	require.Equal(t, SeverityOK, finding.Severity, finding.Detail)
 }
