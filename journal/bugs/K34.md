@@ -8,3 +8,4 @@
 - **Limits:** After those 5 s the process still exits if it is the primary of a protected pair, whose standby then takes over. It also exits if a file system reports the lack of space only at a sync, which cannot be repeated safely.
 - **Second fix:** A gateway that is stopped during that wait logs a warning and exits with status 0, without closing its stores. The next start recovers as after a kill; there is no other cost.
   `damage/full_disk_ends_stopping_gateway.py` failed before.
+- **Expected failure:** `damage/full_disk_at_sync_ends_gateway.py` shows the panic at a sync. The exit of a protected primary did not reproduce in one run with a full tmpfs and 500 remote saves: the member lost its role, and was still running after 60 s.
