@@ -5,7 +5,7 @@ Comparisons between releases, and the commits behind the manual's results. [Perf
 
 ## What the fixes after df049876 cost
 
-[The manual's figures](../docs/performance.md#the-current-version) are of 29824c27, before three small fixes. Those of df049876 against 9e351ba are in that page at df049876. These are of 76a9a940:
+[The manual's figures](../docs/performance.md#the-current-version) are of 5724a363, except those of all saves and of puts, whose output was not kept in that run. At 29824c27 the office made 1,979, 1,735 and 1,915 saves a second against 1,815, 2,012 and 1,976. Those of df049876 against 9e351ba are in that page at df049876. These are of 76a9a940:
 
 | Save-to-open with 0.1% loss, ms | 76a9a940 | df049876 | Target |
 |---|---|---|---|
