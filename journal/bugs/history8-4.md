@@ -8,4 +8,4 @@
 - **Test:** `cache/read_waits_behind_pushes.py`, an expected failure.
 - **Fix:** A client's fetch of at most 4 MiB bypasses the download window and has the highest priority. It stops waiting for its push once three other packs have arrived. The script failed before and passes now.
 - **Cost and limits:** That pack crosses the link twice. A larger version, or one whose prefetch has already been requested, still waits its turn.
-  With 20 files of 6 MB, three reads took 51 to 58 s: `cache/large_read_waits_behind_pushes.py` is the expected failure. With `--link`, the small files took 14 to 29 s in one run.
+  With 20 files of 6 MB, three reads took 51 to 58 s. That has no expected failure: in one run all three took under 24 s, probably because their files were pushed early, and a script cannot choose that order. With `--link`, the small files took 14 to 29 s in one run.

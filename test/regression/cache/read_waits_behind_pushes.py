@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from storage_harness import IS_CONTROL, KIB, check_condition, get_label, make_content, require_condition, run_scenario, wait_until
 
 HAS_SLOW_LINK = "--link" in sys.argv
-FILE_COUNT, FILE_SIZE = globals().get("WORKLOAD", (100, 1200 * KIB))
+FILE_COUNT, FILE_SIZE = 100, 1200 * KIB
 NAMES = [f"project/sheet{index:03}.pdf" for index in range(FILE_COUNT // 20 if IS_CONTROL else FILE_COUNT)]
 
 
