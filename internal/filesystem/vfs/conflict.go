@@ -140,10 +140,13 @@ const (
 	replacesState
 )
 
-// applyDecision makes the conflict copy or the notice that decision asks for.
-func (t *transaction) applyDecision(decision conflict.Decision, replaced replacement) error {
+// applyDecision makes the conflict copy or the notice that decision asks for. It logs a copy with logAttributes.
+func (t *transaction) applyDecision(decision conflict.Decision, replaced replacement, logAttributes ...any) error {
 	var name string
 	var err error
+	if decision.Verdict == conflict.VerdictDiverged {
+		t.logDivergence(replaced, logAttributes)
+	}
 	switch {
 	case decision.IsUnproven:
 		return t.ReportUnprovenSave(t.NewAuthor(replaced.client.User, replaced.client.GUID), t.ResolveDirectoryID(replaced.directoryID), replaced.version.Name)
@@ -167,6 +170,17 @@ func (t *transaction) applyDecision(decision conflict.Decision, replaced replace
 	return t.announceCopy(replaced.directoryID, name)
 }
 
+// logDivergence logs that replaced needs a conflict copy, once the transaction has committed.
+func (t *transaction) logDivergence(replaced replacement, attributes []any) {
+	version := replaced.version
+	path := t.GetChildPath(t.ResolveDirectoryID(replaced.directoryID), version.Name)
+	t.onCommit(func() {
+		t.volume.config.Logger.Info("version needs a conflict copy", append([]any{
+			"path", path, "user", replaced.client.User, "replaced_site", version.Site, "replaced_size", version.Content.GetSize(),
+		}, attributes...)...)
+	})
+}
+
 // applyCheck is applyDecision for the result of checkSave.
 func (t *transaction) applyCheck(check *saveCheck) error {
 	if check.replaced == nil {
@@ -179,7 +193,7 @@ func (t *transaction) applyCheck(check *saveCheck) error {
 	if check.rewritten == nil {
 		replaced.kind = replacesShown
 	}
-	return t.applyDecision(check.Decision, replaced)
+	return t.applyDecision(check.Decision, replaced, "evidence", (*loggedEvidence)(check))
 }
 
 // recordDeferredVerdict adds conflict.Decision.Deferred to the device's record at the name that has the replaced version now.

@@ -101,7 +101,7 @@ func (t *transaction) protectRemoved(save overwrite) (markedSaveID uint64, err e
 		check.draft, check.sourceKey = nil, namespace.Key{} // They relate to the version that took the name.
 		err := t.judgeReplacement(&check)
 		if err == nil {
-			err = t.applyDecision(check.Decision, replacement{client: save.client, directoryID: save.key.DirectoryID, version: version})
+			err = t.applyDecision(check.Decision, replacement{client: save.client, directoryID: save.key.DirectoryID, version: version}, "evidence", (*loggedEvidence)(&check))
 		}
 		if err != nil {
 			return 0, err

@@ -193,7 +193,7 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 	resolve := func(r *replica.Reconciliation) error {
 		if needsCopy && !first.IsConflictCopy {
 			u.conflictCount.Add(1)
-			u.config.Logger.Info("conflict", "name", local.Name, "winning_site", winner.Site, "losing_site", loser.Site)
+			u.config.Logger.Info("conflict", "name", local.Name, "winning_site", winner.Site, "losing_site", loser.Site, "losing_size", loser.Content.GetSize())
 		}
 		if decision.Verdict == conflict.VerdictAmbiguous && namespace.IsLive(loser) {
 			r.AddNotice(decision.Notice, namespace.GetAuthor(winner), entry.DirectoryId, loser)
