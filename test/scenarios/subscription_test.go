@@ -119,3 +119,22 @@ func TestCrawlerSubscribesToNothing(t *testing.T) {
 		require.Equal(t, 1, file.saveVersions(1))
 	})
 }
+
+// The fetch of a failed read continues, so its version is cached and stands in for later ones in an outage.
+func TestFailedReadStartsASubscription(t *testing.T) {
+	runSubscriptionCases(t, func(t *testing.T, file *subscribedFile) {
+		link, reader := &file.gateways[1].link, file.gateways[1].getClient("ben")
+		link.change(func(faults *linkFaults) { faults.isPartitioned = true })
+		require.ErrorIs(t, reader.withHandle("plan.dwg", vfs.OpenOptions{}, &vfs.DataOptions{}, func(handle vfs.Handle) error {
+			_, err := reader.readRange(handle, 0, 64)
+			return err
+		}), vfs.ErrUnavailable)
+		link.change(func(faults *linkFaults) { faults.isPartitioned = false })
+		time.Sleep(30 * time.Second)
+		require.Equal(t, 2, file.saveVersions(2))
+
+		link.change(func(faults *linkFaults) { faults.isPartitioned = true })
+		file.requireContent(file.latest)
+		link.change(func(faults *linkFaults) { faults.isPartitioned = false })
+	})
+}

@@ -41,7 +41,11 @@ func (h *fileHandle) checkPartialRead(ctx context.Context, offset, length int64)
 }
 
 // recordFailedRead refuses the fallback to a user who has begun to read the head, and whose program may resume after the error.
+// It also counts the read as a use, whatever its length: its fetch continues, and an outage would serve that version for ever.
 func (h *fileHandle) recordFailedRead(ctx context.Context) error {
+	if ctx.Value(internalReadKey{}) == nil {
+		h.trackUse(maxBrowsedBytes + 1)
+	}
 	h.node.mu.Lock()
 	headKey, hasRead := h.partialRead.headKey, len(h.reads.delivered) > 0
 	h.node.mu.Unlock()

@@ -10,8 +10,8 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// A use of a file subscribes the site to all its versions, for recentUseInterval. A use is a save, an open for writing, or
-// a read of more than a header. A device that is scanning only renews one. A subscription decides only what is fetched
+// A use of a file subscribes the site to all its versions, for recentUseInterval. A use is a save, an open for writing, a failed
+// read or one of more than a header. A device that is scanning only renews one. A subscription decides only what is fetched
 // ahead: the version served stays without one, until a later one is listed or opened (journal/subscriptions.md).
 
 const (
