@@ -8,6 +8,7 @@ import (
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
+	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
@@ -50,7 +51,8 @@ func (h *fileHandle) waitForHead(ctx context.Context, s *selection) (mustStream 
 	// Counting attempts, and not time, keeps a pause of the process from ending the wait.
 	for remainingCount := attemptCount - 1; remainingCount >= 0; remainingCount-- {
 		missingBytesBefore := v.config.Cache.CountMissingBytes(head)
-		err := v.fetchWithin(ctx, head, timeout)
+		// An open detects an outage exactly when a read would, which can be before the store counts as unreachable.
+		err := v.fetchUntil(ctx, head, timeout, func(err error) bool { return errors.Is(err, cache.ErrStoreUnreachable) })
 		if err == nil {
 			s.wasFetched = true
 			return !v.config.Cache.IsCached(head) // The cache may have had no room.
@@ -58,7 +60,7 @@ func (h *fileHandle) waitForHead(ctx context.Context, s *selection) (mustStream 
 		if isPermanentFetchError(err) {
 			return true
 		}
-		if hasGrace || !v.config.IsStoreReachable() {
+		if hasGrace || errors.Is(err, cache.ErrStoreUnreachable) || !v.config.IsStoreReachable() {
 			return false
 		}
 		missingBytes := v.config.Cache.CountMissingBytes(head)
@@ -76,11 +78,16 @@ func isPermanentFetchError(err error) bool {
 
 // fetchWithin retries until timeout, a permanent error or an outage.
 func (v *Volume) fetchWithin(ctx context.Context, content *record.Content, timeout time.Duration) error {
+	return v.fetchUntil(ctx, content, timeout, func(error) bool { return false })
+}
+
+// fetchUntil is fetchWithin that also returns the first error for which isFinal holds.
+func (v *Volume) fetchUntil(ctx context.Context, content *record.Content, timeout time.Duration, isFinal func(error) bool) error {
 	ctx, cancel := v.config.Runtime.WithTimeout(objectstore.WithForeground(ctx), timeout)
 	defer cancel()
 	for {
 		err := v.config.Cache.Fetch(ctx, content)
-		if err == nil || isPermanentFetchError(err) || !v.config.IsStoreReachable() || platform.Sleep(ctx, v.config.Runtime, fetchRetryInterval) != nil {
+		if err == nil || isFinal(err) || isPermanentFetchError(err) || !v.config.IsStoreReachable() || platform.Sleep(ctx, v.config.Runtime, fetchRetryInterval) != nil {
 			return err
 		}
 	}

@@ -40,6 +40,9 @@ const (
 	maxExpansionFactor = 4
 )
 
+// ErrStoreUnreachable means that a reader has given up a fetch because the store is silent. It matches ErrUnavailable.
+var ErrStoreUnreachable = fmt.Errorf("store is unreachable: %w", ErrUnavailable)
+
 // errEntryNeeded means that a read needs the entry object: for its inline chunks, or because the
 // cached manifest names a pack that is gone or damaged.
 var errEntryNeeded = fmt.Errorf("chunk is not where the manifest says: %w", ErrUnavailable)
@@ -101,7 +104,7 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 		}
 		waited += reachabilityInterval
 		if !c.config.IsStoreReachable() || waited >= stallTimeout && c.config.GetStoreSilence() >= stallSilence {
-			return fmt.Errorf("store is unreachable: %w", ErrUnavailable)
+			return ErrStoreUnreachable
 		}
 		if !isForeground {
 			continue
