@@ -1,0 +1,6 @@
+# clients11-5: after a load through a write handle, a stale patch leaves a mix
+
+- **Found by:** a tester (a model), with random turns at one file. df049876 keeps both documents.
+- **Shows as:** the name has a mix, and the editor's document is in no file. The colleague's has a copy.
+- **Cause:** The layer of the earlier patch has `FollowsChanges`, because its handle read a change, although that read was a whole load. `describePatchedView` then builds no document.
+- **Expected failure:** `stale_saves/stale_patch_after_load_through_write_handle_mixes.py`.
