@@ -5,20 +5,25 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"sitefs/internal/platform"
+	"sitefs/internal/replication/feed"
 	"sitefs/internal/server/config"
 	"sitefs/internal/storage/backuphold"
 	"sitefs/internal/storage/index"
 	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/record"
 )
 
 const (
-	// The files that BeginBackup writes. docs/backup.md reads all but the first.
+	// The files that BeginBackup writes. docs/backup.md reads all but the first two.
 	backupHoldFileName    = "hold"
+	backupFloorFileName   = "floor"
 	backupTokenFileName   = "token"
 	backupInstantFileName = "instant"
 	latestSnapshotKey     = index.SnapshotPrefix + "latest"
@@ -49,6 +54,9 @@ func BeginBackup(ctx context.Context, configuration *config.Config, name, output
 		}
 		if err == nil {
 			err = writeBackupFile(outputDirectory, backupTokenFileName, []byte(hold.Token+"\n"))
+		}
+		if err == nil {
+			err = writeFeedFloor(ctx, store, outputDirectory)
 		}
 		if err == nil {
 			instant, err = pickInstant(ctx, objectstore.WithRetries(store, platform.System{}), startTime, outputDirectory)
@@ -90,7 +98,7 @@ func writeBackupFile(outputDirectory, name string, content []byte) error {
 }
 
 // EndBackup releases the hold that BeginBackup has written into directory. It fails unless the hold has lasted until now.
-// With keepsHold it only checks that.
+// With keepsHold it only checks that, and that the held snapshot and feed still exist.
 func EndBackup(ctx context.Context, configuration *config.Config, directory string, keepsHold bool) error {
 	path := filepath.Join(directory, backupHoldFileName)
 	var hold backuphold.Hold
@@ -103,10 +111,48 @@ func EndBackup(ctx context.Context, configuration *config.Config, directory stri
 	}
 	return withVolume(ctx, configuration, func(_, store objectstore.Store) error {
 		if keepsHold {
-			return hold.Verify(ctx, platform.System{}, store)
+			if err := hold.Verify(ctx, platform.System{}, store); err != nil {
+				return err
+			}
+			return checkHeldObjectsExist(ctx, store, directory)
 		}
 		return errors.Join(hold.Release(ctx, platform.System{}, store), os.Remove(path))
 	})
+}
+
+// writeFeedFloor records the feed's floor. It must precede the backup's instant.
+func writeFeedFloor(ctx context.Context, store objectstore.Store, outputDirectory string) error {
+	floor, err := feed.NewLog(platform.System{}, store, slog.Default(), feed.Tuning{}).ReadFloor(ctx)
+	if err != nil {
+		return err
+	}
+	return writeBackupFile(outputDirectory, backupFloorFileName, strconv.AppendUint(nil, floor.Position, 10))
+}
+
+// checkHeldObjectsExist fails if a shard or batch of the backup in directory has been deleted, as a gateway of format
+// version 4 does despite the hold. An object that exists now has existed throughout the backup.
+func checkHeldObjectsExist(ctx context.Context, store objectstore.Store, directory string) error {
+	encodedFloor, err := os.ReadFile(filepath.Join(directory, backupFloorFileName))
+	if err != nil {
+		return err
+	}
+	floor, err := strconv.ParseUint(string(encodedFloor), 10, 64)
+	if err != nil {
+		return err
+	}
+	manifest, err := os.ReadFile(filepath.Join(directory, latestSnapshotKey))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	err = feed.NewLog(platform.System{}, store, slog.Default(), feed.Tuning{}).CheckTrimmedBatchesExist(ctx, floor)
+	// `verify --for-copy` reports a corrupt manifest.
+	if snapshot := new(record.Snapshot); err == nil && record.Decode(manifest, snapshot) == nil {
+		err = index.CheckSnapshotShardsExist(ctx, platform.System{}, store, snapshot)
+	}
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return fmt.Errorf("an object that the backup needs has been deleted: upgrade every gateway, run `sitefs verify --repair` and repeat the backup: %w", err)
+	}
+	return err
 }
 
 // withVolume calls use with the whole bucket and its part under the sitefs prefix, once it has found the volume there.

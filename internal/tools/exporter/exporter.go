@@ -20,11 +20,12 @@ import (
 
 // The kinds of findings. All but KindShortened mean that the export is incomplete.
 const (
-	KindDamaged   = "damaged"
-	KindOccupied  = "occupied"
-	KindFailed    = "failed"
-	KindUnstored  = "unstored"
-	KindShortened = "shortened"
+	KindDamaged    = "damaged"
+	KindOccupied   = "occupied"
+	KindFailed     = "failed"
+	KindUnstored   = "unstored"
+	KindUnrecorded = "unrecorded"
+	KindShortened  = "shortened"
 )
 
 // concurrency files are transferred at once. One that is not large holds up to 8 MiB.
@@ -55,6 +56,8 @@ type Destination interface {
 	// that can take effect, it passes the new file's WriteToken to announce.
 	WriteFile(ctx context.Context, path, expectedFingerprint string, content io.Reader, size int64, modTime time.Time, announce func(writeToken string) error) (fingerprint string, err error)
 	RemoveFile(ctx context.Context, path string) error
+	// VisitFiles calls visit with the path of every plain file.
+	VisitFiles(ctx context.Context, visit func(path string) error) error
 	// NeedsParents reports whether a directory must be made before anything is written beneath it.
 	NeedsParents() bool
 	// MakeDirectory reports whether it created the directory.
@@ -159,6 +162,9 @@ func (e *Exporter) reportProblem(ctx context.Context, subject string, err error)
 // Run exports. An error ends it early; a path that cannot be exported is a finding.
 func (e *Exporter) Run(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, e.config.State.Sync()) }()
+	if err := e.markUnrecordedFiles(ctx); err != nil {
+		return err
+	}
 	startTime := time.Now().UnixNano()
 	if err := e.loadVolume(ctx); err != nil {
 		return err

@@ -100,7 +100,7 @@ func TestExportWritesContentAndTimesThenOnlyChanges(t *testing.T) {
 
 		f.state = kv.NewMemory()
 		progress, findings = f.runExport(Config{Deletes: true})
-		require.Empty(t, findings)
+		require.Equal(t, []string{"unrecorded Plans/zero"}, findings)
 		require.EqualValues(t, 2, progress.UnchangedCount)
 		f.requireTree(expected)
 	})

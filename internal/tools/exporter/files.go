@@ -104,6 +104,9 @@ func (e *Exporter) exportFile(ctx context.Context, file plainFile) error {
 			return err
 		})
 	default:
+		if err := e.setRecord(unrecordedPrefix+file.path, nil); err != nil { // It is adopted or reported now.
+			return err
+		}
 		isUnchanged, err = true, e.checkEqual(ctx, file, info)
 	}
 	if err != nil {

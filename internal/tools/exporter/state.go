@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"sitefs/internal/replication/feed"
 	"sitefs/internal/storage/kv"
@@ -142,6 +143,10 @@ func (e *Exporter) removeObsolete(ctx context.Context) error {
 		removeDirectories(func(directory string) bool { return path >= string(kv.PrefixEnd([]byte(directory+"/"))) })
 		switch err = errors.Join(err, ctx.Err(), record.Decode(value, exported)); {
 		case err != nil || exported.PassId == e.passID || path == positionKey:
+		case strings.HasPrefix(path, unrecordedPrefix):
+			if deletes {
+				err = e.reportUnrecordedFile(ctx, path)
+			}
 		case exported.IsDirectory && deletes:
 			directories = append(directories, path)
 		case deletes:
