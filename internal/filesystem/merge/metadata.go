@@ -21,6 +21,7 @@ func CopyMetadata(metadata *record.Metadata) *record.Metadata {
 		FileId: metadata.GetFileId(), DocumentId: metadata.GetDocumentId(), BranchId: metadata.GetBranchId(),
 		CopiedDocumentId: metadata.GetCopiedDocumentId(), WinnerDocumentId: metadata.GetWinnerDocumentId(),
 		Inheritance: metadata.GetInheritance(), CreationSequence: metadata.GetCreationSequence(), RestoredDocumentIds: metadata.GetRestoredDocumentIds(),
+		NameReuseId: metadata.GetNameReuseId(),
 	}
 	CopyTimes(copied, metadata)
 	copyAttributes(copied, metadata)
@@ -121,7 +122,7 @@ func Includes(stored, change *record.Metadata) bool {
 func Derive(next, previous *record.Metadata, now int64) *record.Metadata {
 	derived := CopyMetadata(next)
 	derived.BranchId, derived.Inheritance = cmp.Or(derived.BranchId, previous.GetBranchId()), previous.GetInheritance()
-	derived.RestoredDocumentIds = previous.GetRestoredDocumentIds()
+	derived.RestoredDocumentIds, derived.NameReuseId = previous.GetRestoredDocumentIds(), cmp.Or(derived.NameReuseId, previous.GetNameReuseId())
 	copyAttributes(derived, previous)
 	copySecurity(derived, previous)
 	derived.Attributes = next.GetAttributes()

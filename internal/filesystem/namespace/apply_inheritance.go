@@ -35,10 +35,13 @@ func (a applier) restrictRevivedFile(key Key, version *record.Version, metadata 
 	if version.ConflictOf != "" {
 		names = append(names, NewKey(key.DirectoryID, version.ConflictOf))
 	}
-	for _, name := range names {
+	isNewCopy := version.ConflictOf != "" && !merge.IsSameDocument(getStoredMetadata(a, key), version.Metadata)
+	for index, name := range names {
 		entry := a.GetEntry(name)
 		stored := entry.GetVersion()
 		isUnseen := stored.GetSite() != version.Site && entry.GetSequence() > version.SeenSequence
+		// The SeenSequence of a copy is that of the gateway which made it, and its access rights are those of its older content.
+		isUnseen = isUnseen || isNewCopy && index == len(names)-1 && stored.GetIsTombstone()
 		isOfDocument := slices.Contains(merge.ListLineageIDs(version.Metadata), merge.GetDocumentID(GetLastLive(stored).GetMetadata()))
 		isDeleted := stored.GetIsTombstone() && !stored.IsRenamed && isOfDocument
 		if hasLeftName := stored.GetIsTombstone() == isOfDocument; isDeleted || isUnseen && hasLeftName {

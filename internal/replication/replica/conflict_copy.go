@@ -124,6 +124,7 @@ func (v *View) newConflictVersion(version *record.Version, originalName string, 
 func (v *View) recordWinner(copied, winner *record.Version) {
 	if copied.Metadata != nil {
 		copied.Metadata.WinnerDocumentId = merge.GetDocumentID(winner.GetMetadata())
+		copied.Metadata.NameReuseId = namespace.GetLastLive(winner).GetMetadata().GetNameReuseId()
 	}
 }
 

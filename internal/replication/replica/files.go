@@ -139,6 +139,10 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name 
 	if err != nil {
 		return nil, err
 	}
+	// The file may be a save of the document or an unrelated one. A resolution must not replace it.
+	if isReuse := replaced.Version.GetIsTombstone() && replaced.Version.User != actor.User; isReuse && predecessor != nil && t.FormatVersion() >= namespace.FormatVersion5 {
+		continued.NameReuseId = continued.FileId
+	}
 	// The version names the device that wrote its content, and not the one that renames it.
 	hasOneAuthor := namespace.IsLive(replaced.Version) && namespace.IsSameAuthor(namespace.GetAuthor(replaced.Version), version.Author)
 	version.FollowsHandoff = hasOneAuthor && !namespace.IsSameAuthor(actor, version.Author)

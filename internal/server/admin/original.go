@@ -26,6 +26,9 @@ func findOriginal(view *replica.View, directoryID uint64, copied replica.Node) (
 	metadata := copied.Version.Metadata
 	file, err := followRenames(view, &record.FileName{DirectoryId: directoryID, Name: copied.Version.ConflictOf})
 	shown := namespace.GetLastLive(file.Version)
+	if reuseID := file.Version.GetMetadata().GetNameReuseId(); reuseID != 0 && reuseID != metadata.GetNameReuseId() {
+		return originalFile{name: file.name, isNameReused: true}, err
+	}
 	if err != nil || shareDocument(shown.GetMetadata(), metadata) || merge.IsRecreated(shown, metadata.GetCreationTime()) {
 		return file, err
 	}

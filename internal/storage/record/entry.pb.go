@@ -274,8 +274,11 @@ type Metadata struct {
 	CreationSequence uint64 `protobuf:"varint,152,opt,name=creation_sequence,json=creationSequence,proto3" json:"creation_sequence,omitempty"`
 	// From format version 5, in a file that a restore, a recovery or an import has created: the documents that its content has belonged to, latest last.
 	RestoredDocumentIds []uint64 `protobuf:"fixed64,153,rep,packed,name=restored_document_ids,json=restoredDocumentIds,proto3" json:"restored_document_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From format version 5: the first file ID of the latest file that continued its document at a name which another user had
+	// removed. Later versions inherit it. A conflict copy has that of the file that kept the name.
+	NameReuseId   uint64 `protobuf:"fixed64,154,opt,name=name_reuse_id,json=nameReuseId,proto3" json:"name_reuse_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -446,6 +449,13 @@ func (x *Metadata) GetRestoredDocumentIds() []uint64 {
 		return x.RestoredDocumentIds
 	}
 	return nil
+}
+
+func (x *Metadata) GetNameReuseId() uint64 {
+	if x != nil {
+		return x.NameReuseId
+	}
+	return 0
 }
 
 // Inheritance says which access rights a gateway showed when a client created a file or directory.
@@ -1856,7 +1866,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x19\n" +
 	"\bwrite_id\x182 \x01(\x06R\awriteId\x12\x12\n" +
-	"\x04data\x18` \x01(\fR\x04data\"\xf6\x06\n" +
+	"\x04data\x18` \x01(\fR\x04data\"\x9b\a\n" +
 	"\bMetadata\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x06R\x06fileId\x12\x1e\n" +
 	"\n" +
@@ -1884,7 +1894,8 @@ const file_entry_proto_rawDesc = "" +
 	"\tbranch_id\x18_ \x01(\x06R\bbranchId\x12=\n" +
 	"\vinheritance\x18\x97\x01 \x01(\v2\x1a.sitefs.record.InheritanceR\vinheritance\x12,\n" +
 	"\x11creation_sequence\x18\x98\x01 \x01(\x04R\x10creationSequence\x123\n" +
-	"\x15restored_document_ids\x18\x99\x01 \x03(\x06R\x13restoredDocumentIdsJ\x04\b4\x105J\x06\b\x96\x01\x10\x97\x01\"u\n" +
+	"\x15restored_document_ids\x18\x99\x01 \x03(\x06R\x13restoredDocumentIds\x12#\n" +
+	"\rname_reuse_id\x18\x9a\x01 \x01(\x06R\vnameReuseIdJ\x04\b4\x105J\x06\b\x96\x01\x10\x97\x01\"u\n" +
 	"\vInheritance\x12.\n" +
 	"\x13seen_revocation_ids\x18\x01 \x03(\x06R\x11seenRevocationIds\x126\n" +
 	"\x17replaced_security_stamp\x18\x02 \x01(\x03R\x15replacedSecurityStamp\"\xd4\x03\n" +
