@@ -22,6 +22,7 @@ func TestResolutionDoesNotReplaceAFileThatAnotherUserRenamedToTheName(t *testing
 	}
 	saveByRename(mallory, "saved", "later edit")
 	saveByRename(f.connect(1, "alice"), "reused", "unrelated")
+	mallory.waitForContent("reused", "unrelated")
 	mallory.run(func(share *smb2.Share) error { return share.Remove("reused") })
 	saveByRename(mallory, "reused", "edit of unrelated")
 	f.requireExit(0, 1, "drain")
