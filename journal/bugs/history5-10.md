@@ -1,4 +1,4 @@
-# history5-10: one uncached read takes over 5 s to fail
+# history5-10: one uncached read takes over 5 s to fail (fixed for gateways with a sequencer)
 
 - **Found by** the model tester of recorded histories.
 - **Cause:** The entry object and the chunks are separate fetches, and each has its own 4 s before it gives up at a short silence.
@@ -8,3 +8,7 @@
   So a read that had seen 2 s of silence failed after 4.5 s if no content had arrived in the last second.
   It then passed three times, but a tester (a model) found handles4-7: with a store that answers each request after 2.6 s, 4 of 10 uncached reads failed. That is worse than a late error, so all three changes are undone.
   `object_store/slow_store_fails_uncached_read.py` guards against it.
+- **Fix:** The requests of the two cases are the same, but the heartbeats of the sessions with sequencers and relays are not. A read fails once all its fetches have taken 4 s, no content has arrived for 1 s, and every session is silent.
+- **Cost:** With a store that slow, a read also fails in the 10 s for which all sequencers and relays are silent before their sessions end.
+- **Remains:** A gateway without any session has no such evidence, so its read can still take up to 8 s to fail if the link returns for a moment. `outages/uncached_read_without_sequencer_fails_late.py` is the expected failure. The limit is on each READ, not on a sequence of them.
+- **Test:** `outages/uncached_read_fails_late.py`, and `TestReadFailsEarlyOnlyOnASilentLinkWithoutContent`.

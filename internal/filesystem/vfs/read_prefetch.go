@@ -29,6 +29,7 @@ type readPattern struct {
 
 // readAndObserve is readData for a client.
 func (h *fileHandle) readAndObserve(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	ctx = cache.WithLinkCheck(ctx, h.volume.config.IsLinkSilent)
 	engine, pattern, mayRead := h.volume.missPrefetcher, &h.pattern, h.getReadCheck()
 	if mayRead == nil || ctx.Value(internalReadKey{}) != nil {
 		return h.readData(ctx, buffer, offset)

@@ -40,6 +40,8 @@ type Config struct {
 	References *references.Tracker
 	// IsStoreReachable must not block.
 	IsStoreReachable func() bool
+	// IsLinkSilent, if not nil, is the argument of cache.WithLinkCheck for clients' reads.
+	IsLinkSilent func() bool
 	// IsFeedCurrent, if set, is false while the site catches up with the feed. It must not block.
 	IsFeedCurrent func() bool
 	// ReserveSave, if not nil, returns how long a device must wait before it begins a save. It must not block.

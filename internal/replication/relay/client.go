@@ -173,6 +173,19 @@ func (r *route) getUsableSession() *transport.Session {
 	return session
 }
 
+// AreSessionsSilent reports whether there is a session with a sequencer or relay, and none is responsive. It does not block.
+func (c *Client) AreSessionsSilent() (areSilent bool) {
+	for _, r := range c.routes {
+		if session := r.Session(); session != nil {
+			if session.Statistics().IsResponsive {
+				return false
+			}
+			areSilent = true
+		}
+	}
+	return areSilent
+}
+
 // GetContentLink describes the session that carries content. The address is empty if the store is used directly.
 func (c *Client) GetContentLink() (address string, statistics transport.Statistics) {
 	if r, session := c.selectRoute(nil); r != nil {

@@ -258,6 +258,7 @@ func (g *gateway) newSiteConfig(ctx context.Context, isNew bool) (_ site.Config,
 	if !c.Feed.DisableDelegation && !c.Feed.DisableDeltas {
 		siteConfig.Cache.CanSendDeltas = g.relays.CanSendDeltas
 	}
+	siteConfig.VFS.IsLinkSilent = g.relays.AreSessionsSilent
 	siteConfig.Feed = feedConfig
 	if !c.Feed.DisableDelegation {
 		siteConfig.Cache.Checker = g.relays

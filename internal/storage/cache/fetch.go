@@ -119,6 +119,9 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 		c.mu.Lock()
 		f.idleTime, f.idleProgress = idleTime, lastProgress
 		c.mu.Unlock()
+		if isLinkDown(ctx, idleTime) {
+			return ErrStoreUnreachable
+		}
 		if idleTime >= idleTimeout && waited >= stallTimeout {
 			return fmt.Errorf("%w: no content received for %s", ErrUnavailable, idleTime)
 		}
