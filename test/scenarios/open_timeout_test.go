@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/server/site"
 )
 
 // A late response to another request can restart the detection of an outage while the open's own fetch stays unanswered.
@@ -16,8 +18,13 @@ func TestOpenGetsTheCachedVersionWithin5SecondsIfTheSilenceStartsLate(t *testing
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				file := &subscribedFile{cluster: startCluster(t, false), style: "truncate", sizeBytes: 1100 << 10}
+				link := &file.gateways[1].link
+				file.gateways[1].adjustConfig = func(config *site.Config) {
+					config.VFS.IsLinkSilent = func() bool { return link.getFaults().isPartitioned }
+				}
+				file.runScript("B crash; B wait-ready")
 				file.saveVersions(1)
-				cached, link := file.latest, &file.gateways[1].link
+				cached := file.latest
 				file.requireContent(cached)
 				link.change(func(faults *linkFaults) { faults.packReadDelay = time.Minute })
 				require.Zero(t, file.saveVersions(1))

@@ -51,8 +51,7 @@ func (h *fileHandle) waitForHead(ctx context.Context, s *selection) (mustStream 
 	// Counting attempts, and not time, keeps a pause of the process from ending the wait.
 	for remainingCount := attemptCount - 1; remainingCount >= 0; remainingCount-- {
 		missingBytesBefore := v.config.Cache.CountMissingBytes(head)
-		// An open detects an outage exactly when a read would, which can be before the store counts as unreachable.
-		err := v.fetchUntil(ctx, head, timeout, func(err error) bool { return errors.Is(err, cache.ErrStoreUnreachable) })
+		err := v.fetchUntil(ctx, head, timeout, v.isLinkOutage)
 		if err == nil {
 			s.wasFetched = true
 			return !v.config.Cache.IsCached(head) // The cache may have had no room.
@@ -60,7 +59,7 @@ func (h *fileHandle) waitForHead(ctx context.Context, s *selection) (mustStream 
 		if isPermanentFetchError(err) {
 			return true
 		}
-		if hasGrace || errors.Is(err, cache.ErrStoreUnreachable) || !v.config.IsStoreReachable() {
+		if hasGrace || v.isLinkOutage(err) || !v.config.IsStoreReachable() {
 			return false
 		}
 		missingBytes := v.config.Cache.CountMissingBytes(head)
@@ -69,6 +68,12 @@ func (h *fileHandle) waitForHead(ctx context.Context, s *selection) (mustStream 
 		}
 	}
 	return true
+}
+
+// isLinkOutage reports whether the cache has given up a fetch with err while the link is silent, which can be before the store counts
+// as unreachable. Without that evidence, a reachable store may be failing only this content, and the old version would be a wrong answer.
+func (v *Volume) isLinkOutage(err error) bool {
+	return errors.Is(err, cache.ErrStoreUnreachable) && v.config.IsLinkSilent != nil && v.config.IsLinkSilent()
 }
 
 // isPermanentFetchError excludes denied access, which is an outage if it holds for every object.

@@ -40,7 +40,7 @@ type Config struct {
 	References *references.Tracker
 	// IsStoreReachable must not block.
 	IsStoreReachable func() bool
-	// IsLinkSilent, if not nil, is the argument of cache.WithLinkCheck for clients' reads.
+	// IsLinkSilent, if not nil, reports whether the heartbeats of all sequencers and relays have stopped. It must not block.
 	IsLinkSilent func() bool
 	// IsFeedCurrent, if set, is false while the site catches up with the feed. It must not block.
 	IsFeedCurrent func() bool
