@@ -12,7 +12,7 @@ import time
 
 from testlib import IS_CONTROL, SMBError, check, run_scenario
 
-GAP_SECONDS = [0.3, 0.34, 0.38, 0.42]
+GAP_SECONDS = [0.3, 0.34, 0.38, 0.42] * (1 if IS_CONTROL else 4)
 
 
 def run_read_across_two_outages(cluster):
@@ -40,6 +40,8 @@ def run_read_across_two_outages(cluster):
             cluster.apply_fault("partition", "site03")
         thread.join()
         cluster.apply_fault("heal", "site03")
+        if max(results, default=0) > 5:
+            break
         time.sleep(3)
     check(max(results, default=0) <= 5, "every READ that fails does so within 5 s", results)
 
