@@ -14,6 +14,9 @@
 | And the wait, except at names in conflict | 12 | 26 s | 44 s |
 | And the wait | 96 | 19 s | 29 s |
 
-- **Remains:** None of those 96 runs failed, but 5 took 25 s or more. They were not traced.
+- **Second cause:** 5 of those 96 runs took 25 s or more, and 7 of 118 later ones. In the one run with a trace of the group's formation, it formed while the put of one of Word's temporary files was still in flight.
+  The rest of that document's backlog, and what followed it, needed a second group. Two other slow runs had groups that were cut off in the same way. Only the name that forms the group had waited.
+- **Second fix:** The group also waits, within the same 6 s, if a put in flight blocks a late save of another member (`extendGroup`). Of 100 runs, the worst took 22 s.
+- **Remains:** The order of goroutines still varies, so a count of runs is the only evidence of the margin.
 - **Cost:** A late change can wait 6 s for a group that then does not form.
-- **Tests:** The test is unchanged, and fails without the wait. `TestPutWithAnOpenIntentNeedsOneAppend`.
+- **Tests:** The test is unchanged, and fails without the wait. `TestPutWithAnOpenIntentNeedsOneAppend`. `TestLateGroupWaitsForThePutOfATemporaryFile` fails in 10 of 10 runs without the second fix.

@@ -75,7 +75,10 @@ func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change,
 			}
 			continue
 		}
-		members, err = u.extendGroup(r, members)
+		members, isHeld, err := u.extendGroup(r, members)
+		if isHeld {
+			return nil, true, nil
+		}
 		for _, member := range members {
 			last := member.changes[len(member.changes)-1]
 			r.Modify(last).GetFile().Attempt = newIntent(member.changes, member.entry)

@@ -42,13 +42,27 @@ func (u *upload) holdForLateGroup(r *replica.Reconciliation, changes []*record.C
 	if blocked.key != u.task.key && hasConflict(r, blocked.key) && !blocked.changes[len(blocked.changes)-1].GetFile().IsContested { // It is overtaken instead.
 		return false, nil
 	}
-	remaining := lateGroupTimeout - now.Sub(u.scheduler.recordBlocked(changes[0], now, !u.config.Feed.IsCurrent())).Abs()
+	return u.holdForMember(r, blocked), nil
+}
+
+// holdForMember reports whether the first change of the task's name has waited less than lateGroupTimeout for a group, and
+// then makes the task run again when blocked may be ready.
+func (u *upload) holdForMember(r *replica.Reconciliation, blocked *groupMember) (isHeld bool) {
+	now := u.config.Runtime.Now()
+	remaining := lateGroupTimeout - now.Sub(u.scheduler.recordBlocked(r.GetQueue(u.task.key)[0], now, !u.config.Feed.IsCurrent())).Abs()
 	if remaining <= 0 {
-		return false, nil
+		return false
 	}
 	u.awaitMember(r, blocked)
 	u.scheduler.wakeAfter(u.task.job, min(remaining, temporaryPollInterval))
-	return true, nil
+	return true
+}
+
+// awaitsAttemptedPrerequisite reports whether a prerequisite of member has an attempt, and so is one commit from being stored.
+func awaitsAttemptedPrerequisite(r *replica.Reconciliation, member *groupMember) bool {
+	return slices.ContainsFunc(listPendingPrerequisites(r, member.changes), func(prerequisite *record.Change) bool {
+		return prerequisite.GetFile() != nil && slices.Contains(listAttempted(r.GetQueue(replica.GetKey(prerequisite.GetFile()))), prerequisite)
+	})
 }
 
 // listPrefixLengths returns the lengths to try, from maxLength down to baseLength+1. They are dense at both ends, since
@@ -61,8 +75,9 @@ func listPrefixLengths(baseLength, maxLength int) (lengths []int) {
 }
 
 // extendGroup returns members with the later saves of their names that can be attempted too. It returns nil if it has
-// overtaken a contested name, which only the next plan sees.
-func (u *upload) extendGroup(r *replica.Reconciliation, members []*groupMember) ([]*groupMember, error) {
+// overtaken a contested name, which only the next plan sees. With isHeld, the group has to wait for a put that blocks a late
+// save, which would otherwise wait for the whole group and then for its own.
+func (u *upload) extendGroup(r *replica.Reconciliation, members []*groupMember) (_ []*groupMember, isHeld bool, _ error) {
 	for index := 0; index < len(members); index++ {
 		member := members[index]
 		queue := r.GetQueue(member.key)
@@ -74,7 +89,7 @@ func (u *upload) extendGroup(r *replica.Reconciliation, members []*groupMember) 
 		for _, count := range listPrefixLengths(0, len(saves)) {
 			extended, err := u.collectGroup(r, members, saves[count-1])
 			if err != nil {
-				return nil, err
+				return nil, false, err
 			}
 			preventsEmbedding := len(members) <= bulkNameCount && len(extended) > bulkNameCount
 			if extended == nil || preventsEmbedding || exceedsEmbeddedBytes(extended) {
@@ -86,11 +101,15 @@ func (u *upload) extendGroup(r *replica.Reconciliation, members []*groupMember) 
 				break
 			}
 			if u.overtakeMember(r, saves[count-1], blocked) {
-				return nil, nil
+				return nil, false, nil
+			}
+			isLate := u.config.Runtime.Now().Sub(time.Unix(0, saves[count-1].AcceptTime)) >= lateChangeAge
+			if isLate && awaitsAttemptedPrerequisite(r, blocked) && !hasConflict(r, blocked.key) && u.holdForMember(r, blocked) {
+				return nil, true, nil
 			}
 		}
 	}
-	return members, nil
+	return members, false, nil
 }
 
 // findBlockedMember returns the first of members for which canAttempt is false, or nil.
