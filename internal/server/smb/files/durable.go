@@ -242,6 +242,7 @@ func (c *creation) reconnectOpen(o *open) wire.Status {
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
 	if status := c.checkReconnect(o, path); status == wire.StatusObjectNameNotFound && o.writeRecord != nil {
+		o.isReclaimRefused = o.isReclaimRefused || o.state == openDetached && o.leaseKey == c.leaseKey
 		return wire.StatusUnexpectedNetworkError // See getFailedReconnectStatus.
 	} else if status != wire.StatusSuccess {
 		return status
@@ -291,7 +292,7 @@ func (s *Server) attachOpen(o *open, tree *Tree) bool {
 		o.tree = nil
 		return false
 	}
-	o.state = openConnected
+	o.state, o.isReclaimRefused = openConnected, false
 	o.durable.expiryTimer.stop()
 	return true
 }

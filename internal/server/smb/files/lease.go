@@ -178,7 +178,7 @@ func (c *creation) grantCaching(o *open, mayCache bool) {
 		requested = cachingNone
 	}
 	l := o.findLease()
-	if o.mustSendClose || l != nil && l.mustSendCloses() {
+	if o.mustSendClose || o.hasMissedHandleBreak || l != nil && l.mustSendCloses() {
 		requested &^= cachingHandle
 	}
 	granted := cachingNone

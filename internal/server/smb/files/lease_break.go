@@ -94,6 +94,9 @@ func (s *Server) breakHandleCaching(n *node, requester *open) bool {
 	}
 	mustWait := false
 	for _, other := range n.opens {
+		if other.state == openCreating && !requester.sharesCacheWith(other) {
+			other.hasMissedHandleBreak = true
+		}
 		if l := other.lease; l != nil && l.state&cachingHandle != 0 && !l.isHeldBy(requester) {
 			s.breakLease(l, l.state&^cachingHandle)
 			mustWait = true

@@ -104,6 +104,10 @@ type open struct {
 	wasCreated, wasOverwritten bool
 	// mustSendClose keeps the lease from handle caching while the open exists. See handle_caching.go.
 	mustSendClose bool
+	// hasMissedHandleBreak is set if a rename or delete has broken the file's handle caching before CREATE could grant it.
+	hasMissedHandleBreak bool
+	// isReclaimRefused is set from a refused reconnect of the open's own client cache until one that succeeds.
+	isReclaimRefused bool
 	// mayFlushLostWrites is set from a Linux overwrite of a file that has a lost or open writer in its cache, until the first FLUSH or truncation.
 	mayFlushLostWrites bool
 	// hasFlushedBytes is set by a flush after a read or write.

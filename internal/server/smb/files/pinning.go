@@ -11,11 +11,11 @@ import (
 // byte-range lock.
 
 // hasWriterInCache reports whether an open with write access shares the client cache of o. A disconnected one counts only
-// for its unflushed writes, because its program may have closed it. The caller holds node.mu.
+// for its unflushed writes, because its program may have closed it, and not once the client takes it for lost. The caller holds node.mu.
 func (o *open) hasWriterInCache() bool {
 	if o.leaseKey.isSet {
 		for _, other := range o.node.opens {
-			isInUse := other.state != openDisconnected || other.writeRecord != nil
+			isInUse := (other.state != openDisconnected || other.writeRecord != nil) && !other.isReclaimRefused
 			if isInUse && other.leaseKey == o.leaseKey && other.access&writeDataAccess != 0 && !o.hasIdleOutdatedWriter(other) {
 				return true
 			}

@@ -23,7 +23,7 @@ func TestEveryFieldOfOpenHasRecoveryRule(t *testing.T) {
 		Refusing: "isHistory guard",
 		// A client repeats these after any reconnect, or they only spare work or an error, or keep a cache for longer.
 		Reset: "unleased lateCloseDeadline position hasFlushedBytes isArchiveChecked hasRead readByteCount isRetired watcher hasLeftCache precedesSave " +
-			"isRecordDelayed mayFlushLostWrites mayPrecedeOverwrite search extendedAttributeIndex",
+			"isRecordDelayed mayFlushLostWrites mayPrecedeOverwrite hasMissedHandleBreak isReclaimRefused search extendedAttributeIndex",
 	}}, nil, reflect.TypeFor[open]())
 }
 
