@@ -20,8 +20,8 @@ const (
 	recordFetchBound = 3 * time.Second
 )
 
-// lockFileNames maps each of sharedNames to the lock file of its application.
-var lockFileNames = map[string]string{"plan.dwg": "plan.dwl", "spec.docx": "~$spec.docx"}
+// lockFileNames maps a document to the lock file of its application.
+var lockFileNames = map[string]string{"plan.dwg": "plan.dwl", "spec.docx": "~$spec.docx", "turn.dwg": "turn.dwl"}
 
 // client is one user at one gateway, who does one thing at a time.
 type client struct {
@@ -121,7 +121,7 @@ func (c *client) travelTo(destination *gatewayMachine, opened *openDocument) *cl
 }
 
 func isLockFile(name string) bool {
-	return slices.ContainsFunc(sharedNames, func(document string) bool { return lockFileNames[document] == name })
+	return slices.Contains(slices.Collect(maps.Values(lockFileNames)), name)
 }
 
 // createLockFile reports whether the client now holds the lock file of name.

@@ -139,7 +139,7 @@ func (s *simulation) checkFinalState() error {
 		}
 	}
 	s.gateways[0].checkFileIDs(expected)
-	return errors.Join(s.checkConflictCopies(expected), s.checkCollectedReports(), s.checkFinalAccess(expected), s.checkFinalTags(expected), s.checkSheetTags(expected), s.checkRetention(isVisible))
+	return errors.Join(s.checkConflictCopies(expected), s.checkCollectedReports(), s.checkFinalAccess(expected), s.checkFinalTags(expected), s.checkSheetTags(expected), s.checkRetention(isVisible), s.checkNotices(isVisible))
 }
 
 func (s *session) readTree(tree map[string]vfs.Info, isVisible map[*content]bool) error {

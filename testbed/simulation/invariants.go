@@ -86,6 +86,7 @@ func (m *machine) observePut(objectKey string, body []byte) {
 		m.model.observeStoredTags(version)
 		if stored := m.model.getVersionContent(version); stored != nil {
 			stored.recordPut(namespace.NewKey(header.DirectoryId, header.Head.Name), m.scheduler.Now())
+			m.model.storedContents[version.SaveId] = stored
 		}
 	}
 	previous, head := m.model.heads[objectKey], m.model.getVersionContent(header.Head)

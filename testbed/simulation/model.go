@@ -139,6 +139,8 @@ type model struct {
 	contents []*content
 	// heads holds the current content of each entry object.
 	heads map[string]*content
+	// storedContents maps the save ID of each stored version to its content.
+	storedContents map[uint64]*content
 	// tombstoneGenerations holds the generation of the last tombstone that was stored at each name.
 	tombstoneGenerations map[namespace.Key]uint64
 	// orders holds the order of the contents of each fixed name.
@@ -172,7 +174,7 @@ func newModel() *model {
 		contents: []*content{nil}, heads: map[string]*content{}, turns: map[string]*turn{}, tombstoneGenerations: map[namespace.Key]uint64{},
 		gapCounts: map[string]int{}, statuses: map[string]lastStatus{}, orders: map[string]*versionOrder{}, removalCounts: map[*gatewayMachine]int{},
 		withheldLoads: map[[2]string]bool{}, lastSaves: map[[2]string]*content{},
-		copyPutTimes: map[string]time.Duration{},
+		copyPutTimes: map[string]time.Duration{}, storedContents: map[uint64]*content{},
 	}
 }
 

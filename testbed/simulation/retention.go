@@ -76,6 +76,32 @@ func (s *simulation) checkRetention(isVisible map[*content]bool) error {
 	})
 }
 
+// checkNotices checks that an edit that nobody built on is in a file or has a listed notice. Unlike content.isAccountedFor,
+// it does not accept that a scanner of the replacing device had read the edit.
+func (s *simulation) checkNotices(isVisible map[*content]bool) error {
+	reports, err := s.gateways[0].site.Index.ListReports()
+	isNoticed := map[*content]bool{}
+	for _, report := range reports {
+		if report.Kind == record.Report_KIND_POSSIBLY_OVERWRITTEN {
+			isNoticed[s.model.storedContents[report.ReplacedSaveId]] = true
+		}
+	}
+	isExempt := func(c *content) bool {
+		return isVisible[c] || c.isDeletedByAuthor || c.isLostWithDisk || !s.needsMark(c)
+	}
+	for _, saved := range s.model.contents[1:] {
+		edits := listEdits(saved)
+		if !saved.isAcknowledged || slices.ContainsFunc(edits, isExempt) {
+			continue
+		}
+		if !slices.ContainsFunc(edits, func(c *content) bool { return isNoticed[c] }) {
+			return errors.Join(err, fmt.Errorf("P2: the edit %v of %s at %s is in no file, and has no listed notice", saved, saved.author.user, saved.origin.name))
+		}
+		s.result.NoticedEditCount++
+	}
+	return err
+}
+
 // needsMark reports whether a save that replaced c without building on it or copying it had to mark it, at
 // a name that has existed ever since.
 func (s *simulation) needsMark(c *content) bool {

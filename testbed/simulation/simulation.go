@@ -34,6 +34,9 @@ type Options struct {
 	HasPairs bool
 	// HasSMBClients replaces the workload by programs that use the SMB server through clients with caches.
 	HasSMBClients bool
+	// HasExtendedWorkload adds lock files to turns, and byte-range locks, named streams and deletes to SMB clients.
+	// Without it no random number is drawn for those, so a seed keeps its schedule.
+	HasExtendedWorkload bool
 	// Trace, if not nil, receives the operations, the faults and the sites' logs.
 	Trace io.Writer
 }
@@ -47,6 +50,8 @@ type Result struct {
 	TakeoverCount, SplitCount int64
 	// CheckedReclaimCount counts the reclaimed handles whose answered writes were read back.
 	CheckedReclaimCount int64
+	// LockedTurnCount counts the turns under a lock file, and NoticedEditCount the replaced edits whose notice was required.
+	LockedTurnCount, NoticedEditCount int64
 	// ExcusedMixCount counts the mixed reads and versions that a known issue explains.
 	ExcusedMixCount int64
 	SMB             smbclient.Counts
@@ -57,6 +62,8 @@ func (r *Result) Add(other Result) {
 	r.StepCount += other.StepCount
 	r.TakeoverCount += other.TakeoverCount
 	r.CheckedReclaimCount += other.CheckedReclaimCount
+	r.LockedTurnCount += other.LockedTurnCount
+	r.NoticedEditCount += other.NoticedEditCount
 	r.ExcusedMixCount += other.ExcusedMixCount
 	r.SMB.Add(other.SMB)
 	r.SplitCount += other.SplitCount

@@ -71,3 +71,17 @@ func TestPairsKeepThePromises(t *testing.T) {
 	require.Positive(t, total.TakeoverCount)
 	require.Positive(t, total.SplitCount)
 }
+
+func TestExtendedWorkloadKeepsThePromises(t *testing.T) {
+	var total Result
+	for _, hasSMBClients := range []bool{false, true} {
+		RunSeeds(t.Context(), Options{Seed: 1, HasSMBClients: hasSMBClients, HasExtendedWorkload: true}, 20, runtime.GOMAXPROCS(0), func(result Result, err error) {
+			assert.NoError(t, err, "with SMB clients: %t", hasSMBClients)
+			total.Add(result)
+		})
+	}
+	require.Positive(t, total.LockedTurnCount)
+	require.Positive(t, total.SMB.LockCount)
+	require.Positive(t, total.SMB.StreamWriteCount)
+	require.Positive(t, total.SMB.RemoveCount)
+}

@@ -203,7 +203,7 @@ func describeRequest(request *files.Request) string {
 	case wire.CommandWrite:
 		return fmt.Sprintf("page %d (%s)", wire.Uint64(body, 8)/smbclient.PageBytes, describePages(body[48:]))
 	case wire.CommandSetInfo:
-		return fmt.Sprintf("class %d value %d", body[3], wire.Uint64(body, 32))
+		return fmt.Sprintf("class %d value %d", body[3], wire.Uint64(append(slices.Clone(body), make([]byte, 8)...), 32))
 	}
 	return "request"
 }

@@ -12,6 +12,7 @@ import (
 	"sitefs/internal/server/smb/files"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
+	"sitefs/testbed/simulation/smbclient"
 )
 
 // checkSMBEnd has every device read through its cache once all saves must have reached it, lets the handles end, and
@@ -23,7 +24,13 @@ func (s *simulation) checkSMBEnd(devices []*device, names []string) error {
 	s.scheduler.Sleep(freshnessBound + time.Second)
 	for _, d := range devices {
 		for _, name := range names {
-			if _, err := d.startProgram().load(name); err != nil && !errors.Is(err, errUnfinishedSave) {
+			_, err := d.startProgram().load(name)
+			if smbclient.IsBlockedByHandle(err) { // That may be of a crashed device, whose connection has not timed out yet.
+				s.scheduler.Sleep(silentClientTimeout)
+				_, err = d.startProgram().load(name)
+			}
+			isAbsent := len(s.programs.listGapDevices(name)) > 0 && smbclient.IsNotFound(err)
+			if err != nil && !errors.Is(err, errUnfinishedSave) && !isAbsent {
 				return fmt.Errorf("%s cannot read %q after all faults have ended: %w", d.name, name, err)
 			}
 		}
@@ -65,6 +72,9 @@ func (s *session) checkProgramSaves() error {
 		for _, version := range timeline.Versions {
 			if err := s.addVersionSaves(isStored, version.Version); err != nil {
 				return err
+			}
+			if s.wasDeletedWithNotice(version.Version) {
+				isVisible[s.programs.getVersionSave(version.Version)] = true
 			}
 		}
 		if err := s.addVersionSaves(isVisible, namespace.LocateVersion(entry)); err != nil {
@@ -121,7 +131,9 @@ func (s *session) addVersionSaves(isFound map[*programSave]bool, version *record
 // checkAcknowledgedSaves checks that each is in a file, or was loaded for a save that is kept. A save that another
 // program of the replacing device has read need only be in history, since the gateway cannot tell the two apart.
 func (m *programModel) checkAcknowledgedSaves(isVisible, isStored map[*programSave]bool) error {
-	kept := slices.DeleteFunc(slices.Clone(m.saves[1:]), func(saved *programSave) bool { return !isVisible[saved] })
+	kept := slices.DeleteFunc(slices.Clone(m.saves[1:]), func(saved *programSave) bool {
+		return !isVisible[saved] && (!isStored[saved] || !m.wasDeletedInGap(saved))
+	})
 	for index := 0; index < len(kept); index++ {
 		for _, replaced := range m.saves[1:] {
 			successor := kept[index]

@@ -62,12 +62,18 @@ type programModel struct {
 	// maySavesOverlap lets two programs of one office save one file at once.
 	maySavesOverlap bool
 	isBeingSaved    map[officeFile]bool
+	gaps            map[*nameGap]bool
+	// tagWriterCounts holds, for each name, the writes of its named stream that are in progress.
+	tagWriterCounts map[string]int
 	// isStoreReliable says that few enough requests fail for a site to count as connected.
 	isStoreReliable bool
 }
 
 func newProgramModel(maySavesOverlap bool) *programModel {
-	return &programModel{saves: []*programSave{nil}, heads: map[string]*programSave{}, maySavesOverlap: maySavesOverlap, isBeingSaved: map[officeFile]bool{}}
+	return &programModel{
+		saves: []*programSave{nil}, heads: map[string]*programSave{}, maySavesOverlap: maySavesOverlap, isBeingSaved: map[officeFile]bool{},
+		gaps: map[*nameGap]bool{}, tagWriterCounts: map[string]int{},
+	}
 }
 
 // getSave returns nil if number is not that of a save.

@@ -61,9 +61,14 @@ func (s *simulation) runSMBWorkload() error {
 func (s *simulation) runPrograms(devices []*device, names []string) {
 	edits := slices.DeleteFunc(slices.Clone(editorOperations), func(func(*program, string) error) bool { return s.drawChance(0.5) })
 	edits = append(edits, drawElement(s, editorOperations...))
+	views := []func(*program, string) error{(*program).view}
+	if s.options.HasExtendedWorkload {
+		edits = append(edits, drawElement(s, extendedEditorOperations...), drawElement(s, extendedEditorOperations...))
+		views = append(views, drawElement(s, (*program).view, (*program).writeTag))
+	}
 	programs, maxInterval := platform.NewGroup(s.scheduler.NewProcess(0)), drawElement(s, 500*time.Millisecond, 4*time.Second, 20*time.Second)
 	for _, d := range devices {
-		for _, operations := range [][]func(*program, string) error{edits, {(*program).view}} {
+		for _, operations := range [][]func(*program, string) error{edits, views} {
 			programs.Go(func() error {
 				for range s.random.IntN(7) {
 					s.scheduler.Sleep(s.drawDuration(0, maxInterval))
@@ -228,6 +233,11 @@ func (p *program) editWhileOpen(name string) error {
 
 // editByRename leaves its temporary file after an error.
 func (p *program) editByRename(name string) error {
+	return p.editThroughTemporaryFile(name, func(temporaryName string) error { return p.smb.Rename(temporaryName, name) })
+}
+
+// editThroughTemporaryFile calls replace to give name to the file that it has written.
+func (p *program) editThroughTemporaryFile(name string, replace func(temporaryName string) error) error {
 	loaded, err := p.load(name)
 	if err != nil {
 		return err
@@ -239,7 +249,7 @@ func (p *program) editByRename(name string) error {
 	if err := p.writeFile(temporaryName, saved, smbclient.OpenOptions{Write: true, Overwrite: true}, false); err != nil {
 		return err
 	}
-	if err := p.smb.Rename(temporaryName, name); err != nil {
+	if err := replace(temporaryName); err != nil {
 		return err
 	}
 	p.acknowledgeSave(saved)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"sitefs/internal/filesystem/vfs"
 )
@@ -40,6 +41,9 @@ func (c *client) editInTurn() error {
 	if turn.latest != nil && c.drawChance(c.interruptionRate) {
 		edit = drawElement(c.simulation, (*client).loadPartAndSave, (*client).appendWithoutLoading)
 	}
+	if c.options.HasExtendedWorkload && turn.latest != nil && lockFileNames[name] != "" {
+		edit = (*client).loadAndSaveUnderLockFile
+	}
 	opened := &openDocument{name: name, loaded: turn.latest, diskHistory: c.diskHistory}
 	identity := c.identity
 	err := edit(c, opened)
@@ -62,6 +66,23 @@ func (c *client) loadAndSave(opened *openDocument) error {
 		return err
 	}
 	return c.saveInTurn(opened)
+}
+
+// loadAndSaveUnderLockFile creates the lock file as soon as the gateway shows the latest version, which may be an early outcome.
+// A lock file from before that would rightly keep the load from counting.
+func (c *client) loadAndSaveUnderLockFile(opened *openDocument) error {
+	const pollInterval, timeout = 2 * time.Millisecond, 5 * time.Second
+	for deadline := c.scheduler.Now() + timeout; c.site == nil || c.model.getVersionContent(lookUpPath(c.site, opened.name).Version) != opened.loaded; c.scheduler.Sleep(pollInterval) {
+		if c.scheduler.Now() > deadline {
+			return errNotLatest
+		}
+	}
+	if !c.createLockFile(opened.name) {
+		return nil
+	}
+	defer c.removeLockFile(opened.name)
+	c.result.LockedTurnCount++
+	return c.loadAndSave(opened)
 }
 
 // loadPartAndSave reads just over half of the file, as an application does that skips what it does not need.

@@ -55,6 +55,9 @@ func (s *simulation) drawOperations() []func(*client) error {
 		operations = append(operations, drawn.operations...)
 		share = drawElement(s, 0, 0.2)
 	}
+	if s.options.HasExtendedWorkload {
+		operations = append(operations, (*client).editInTurn, (*client).editInTurn)
+	}
 	for _, operation := range clientOperations {
 		if s.drawChance(share) {
 			operations = append(operations, operation)

@@ -16,6 +16,12 @@ func TestSimulationFailsWithoutJournaledEarlyOutcomes(t *testing.T) {
 	}}}, simulation.Options{})
 }
 
+func TestSimulationFailsWithoutTheEarlyOutcomesOfALockFile(t *testing.T) {
+	checkMutations(t, map[string]mutation{"a lock file follows the early outcomes that were shown": {needlessCopy, []edit{
+		{"filesystem/vfs/lock_file.go", "taken.EarlySaveIds = t.ListEarlySaveIDs(key.DirectoryID)", ""},
+	}}}, simulation.Options{HasExtendedWorkload: true})
+}
+
 // Each rule has its own scenario, so one build removes them all.
 func TestScenariosFailWithoutTheRulesOfEarlyOutcomesAndGroups(t *testing.T) {
 	t.Parallel()

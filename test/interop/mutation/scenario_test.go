@@ -22,3 +22,27 @@ func TestUploadsDeadlockWithoutTheSearchForCycles(t *testing.T) {
 	requireScenarioFailure(t, "upload_cycles", "changes that wait for each other after several lost races are stored",
 		edit{"replication/uploader/cycle.go", "if len(candidates) == 0 ||", "if true ||"})
 }
+
+// Seeds found these bugs, but a change of the product can shift a seed so that it passes without the fix. One build removes all fixes.
+func TestScenariosFailWithoutTheFixesOfOldSeeds(t *testing.T) {
+	t.Parallel()
+	removals := map[string]edit{
+		"stream_conflicts/a stream reaches a conflict copy that has been renamed": {
+			"replication/uploader/combine.go", "key, target, err = r.FindDocumentCopy(u.task.key.DirectoryID, written, seenSequence)", "_ = seenSequence",
+		},
+		"upload_cycles/an edit that is renamed three times keeps a name although its first name loses two races": {
+			"replication/uploader/superseded.go", "findDetachedTombstone(r, superseded); tombstone != nil", "findDetachedTombstone(r, superseded); false",
+		},
+		"unclean_restart/the load record of a flushed save is stored just before a power loss": {"replication/loads/store.go", "e.syncJournal(ctx)\n", ""},
+	}
+	var edits []edit
+	var testNames []string
+	for title, removal := range removals {
+		edits, testNames = append(edits, removal), append(testNames, "TestScenarios/"+strings.ReplaceAll(title, " ", "_"))
+	}
+	output, err := runGoWithEdits(t, edits, "test", "-vet=off", "-run", strings.Join(testNames, "|"), "./test/scenarios")
+	require.Error(t, err, "%s", output)
+	for _, testName := range testNames {
+		require.Contains(t, string(output), "--- FAIL: "+testName)
+	}
+}

@@ -57,6 +57,7 @@ type Config struct {
 type Counts struct {
 	CachedReadCount, CachedWriteCount, DeferredCloseCount, SharedHandleCount int64
 	BreakCount, ReclaimCount, ReopenCount, LostHandleCount                   int64
+	LockCount, StreamWriteCount, RemoveCount                                 int64
 }
 
 // Add adds the counts of other.
@@ -69,6 +70,9 @@ func (c *Counts) Add(other Counts) {
 	c.ReclaimCount += other.ReclaimCount
 	c.ReopenCount += other.ReopenCount
 	c.LostHandleCount += other.LostHandleCount
+	c.LockCount += other.LockCount
+	c.StreamWriteCount += other.StreamWriteCount
+	c.RemoveCount += other.RemoveCount
 }
 
 // Reply is the answer to a request, or to the first failed or else the first member of a compound.
@@ -144,6 +148,14 @@ type statusError wire.Status
 
 func (e statusError) Error() string { return wire.Status(e).String() }
 
+// IsNotFound reports whether err is the server's STATUS_OBJECT_NAME_NOT_FOUND.
+func IsNotFound(err error) bool { return errors.Is(err, statusError(wire.StatusObjectNameNotFound)) }
+
+// IsBlockedByHandle reports whether err is due to another handle's byte-range lock, or to a delete that waits for that handle.
+func IsBlockedByHandle(err error) bool {
+	return errors.Is(err, statusError(wire.StatusFileLockConflict)) || errors.Is(err, statusError(wire.StatusDeletePending))
+}
+
 // exchange sends compound once. onSuccess, which may be nil, gets the reply's body before any later message is received.
 func (c *Client) exchange(s *session, onSuccess func(body []byte), compound ...smbtest.Request) error {
 	err, replied := errConnectionLost, c.Runtime.NewEvent()
@@ -160,6 +172,21 @@ func (c *Client) exchange(s *session, onSuccess func(body []byte), compound ...s
 	})
 	_ = replied.Wait(s.ctx) // err has the result.
 	return err
+}
+
+// Remove deletes name. It is not repeated after a lost connection.
+func (c *Client) Remove(name string) error {
+	f := c.getFile(name)
+	defer f.lock()()
+	s, err := f.waitForSession()
+	if err != nil {
+		return err
+	}
+	f.closeCachedHandles()
+	return c.exchange(s, func([]byte) {
+		f.name = ""
+		c.Counts.RemoveCount++
+	}, c.encodeRemove(name)...)
 }
 
 // Rename replaces newName. It is not repeated after a lost connection.

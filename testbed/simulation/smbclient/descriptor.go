@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"sitefs/internal/server/smb/smbtest"
+	"sitefs/internal/server/smb/wire"
 )
 
 // OpenOptions selects more than read access to an existing file.
@@ -127,6 +128,38 @@ func (d *Descriptor) Truncate(size int) error {
 	defer d.handle.lock()()
 	d.hasWritten = true
 	return d.handle.truncate(size)
+}
+
+// LockRange takes an exclusive byte-range lock without waiting.
+func (d *Descriptor) LockRange(offset, length uint64) error {
+	d.handle.Counts.LockCount++
+	return d.sendLock(offset, length, lockFlagsExclusive)
+}
+
+// UnlockRange releases the lock of LockRange.
+func (d *Descriptor) UnlockRange(offset, length uint64) error {
+	return d.sendLock(offset, length, lockFlagsUnlock)
+}
+
+// sendLock writes back first. After an error the handle may hold the lock, so it is neither cached nor reused.
+func (d *Descriptor) sendLock(offset, length, flags uint64) error {
+	defer d.handle.lock()()
+	h := d.handle
+	if h.writeBack() == nil {
+		h.writeError = h.send(func(id wire.FileID) smbtest.Request { return smbtest.NewLock(id, offset, length, flags) })
+	}
+	return h.writeError
+}
+
+// WriteStream replaces a named stream of the file through a handle of its own. It is not repeated after a lost connection.
+func (d *Descriptor) WriteStream(streamName string, data []byte) error {
+	defer d.handle.lock()()
+	h := d.handle
+	s, err := h.waitForSession()
+	if err != nil || h.name == "" || h.lossError != nil {
+		return cmp.Or(err, h.lossError, errors.New("the client has removed or replaced the file"))
+	}
+	return h.exchange(s, func([]byte) { h.Counts.StreamWriteCount++ }, h.encodeStreamWrite(h.name+":"+streamName, data)...)
 }
 
 // Sync is fsync.

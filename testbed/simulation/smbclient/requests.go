@@ -21,8 +21,12 @@ const (
 	shareWrite               = 2
 	infoTypeFile             = 1
 	classRename              = 10
+	classDisposition         = 13
 	classEndOfFile           = 20
 	appleServerQuery         = 1
+	// The flags of a LOCK element: an exclusive lock that fails at once, and an unlock.
+	lockFlagsExclusive = 0x12
+	lockFlagsUnlock    = 4
 )
 
 // listQueryContexts returns the contexts by which the server tells the systems apart. A real Mac sends its server query in
@@ -84,6 +88,22 @@ func findContext(body []byte, name string) []byte {
 
 func (f *file) encodeAcknowledgement(state uint32) smbtest.Request {
 	return smbtest.Request{Command: wire.CommandOplockBreak, Body: smbtest.Encode(uint64(36), f.leaseKey, state, uint64(0))}
+}
+
+func (c *Client) encodeRemove(name string) []smbtest.Request {
+	return []smbtest.Request{
+		smbtest.NewCreate(smbtest.Create{Name: name, Access: security.Delete, Disposition: smbtest.DispositionOpen, Contexts: c.listQueryContexts()}),
+		smbtest.NewSetInfo(smbtest.PreviousFile, infoTypeFile, classDisposition, 0, []byte{1}).Related(),
+		smbtest.NewClose(smbtest.PreviousFile).Related(),
+	}
+}
+
+func (c *Client) encodeStreamWrite(streamPath string, data []byte) []smbtest.Request {
+	return []smbtest.Request{
+		smbtest.NewCreate(smbtest.Create{Name: streamPath, Access: security.GenericWrite, Disposition: smbtest.DispositionOverwriteIf, Contexts: c.listQueryContexts()}),
+		smbtest.NewWrite(smbtest.PreviousFile, 0, data).Related(),
+		smbtest.NewClose(smbtest.PreviousFile).Related(),
+	}
 }
 
 func (c *Client) encodeRename(oldName, newName string) []smbtest.Request {
