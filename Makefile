@@ -15,7 +15,7 @@ test-interop:
 	go test -tags interop -count 1 -p 1 -timeout 40m $$(go list -tags interop ./test/interop/... | grep -v /mutation) ./test/audit
 
 test-mutations:
-	go test -tags interop -count 1 -parallel 6 -timeout 70m ./test/interop/mutation
+	go test -tags interop -count 1 -parallel 6 -timeout 70m $(MUTATION_FLAGS) ./test/interop/mutation
 
 test-regression: build $(patsubst %,.tools/%/bin,$(shell git rev-list --no-walk --ignore-missing --abbrev-commit --abbrev=7 $(RELEASES) 2>/dev/null))
 	test/regression/run.py --jobs 14 $(REGRESSION_FLAGS)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -29,14 +30,27 @@ func TestPromisesHoldDuringARollingUpgrade(t *testing.T) {
 	// One editor and one reader.
 	load.SessionsPerSite = 2
 
+	// On a slow machine, neither the set-up nor the final reads may meet a restart.
+	loadStarted, restartsEnded := make(chan struct{}), make(chan struct{})
+	signalLoadStart := sync.OnceFunc(func() { close(loadStarted) })
+	waitForRestarts := func() {
+		signalLoadStart()
+		select {
+		case <-restartsEnded:
+			time.Sleep(stageDuration)
+		case <-t.Context().Done():
+		}
+	}
 	var history *checker.History
 	var recording errgroup.Group
 	recording.Go(func() (err error) {
-		history, err = checker.Record(t.Context(), f.Description(), checker.Options{Load: load})
+		defer signalLoadStart()
+		history, err = checker.Record(t.Context(), f.Description(), checker.Options{Load: load, InjectFaults: waitForRestarts})
 		return err
 	})
 	installBinary(t, filepath.Join(binaryDirectory, "sitefs"), link)
 	var restarts []checker.Fault
+	<-loadStarted
 	stages := time.Tick(stageDuration)
 	for _, node := range nodes {
 		<-stages
@@ -48,6 +62,7 @@ func TestPromisesHoldDuringARollingUpgrade(t *testing.T) {
 			require.False(t, site.HasDifferentDigest, "%s after the upgrade of %s", site.Name, node)
 		}
 	}
+	close(restartsEnded)
 	require.NoError(t, recording.Wait())
 	history.HasFaultLog, history.Faults = true, restarts
 	result := checker.Check(history)

@@ -20,6 +20,8 @@ type Options struct {
 	// FaultCount faults are injected through the cluster's control URL.
 	FaultCount      int
 	FaultsPerSecond float64
+	// InjectFaults, if not nil, runs once the load has started, if FaultCount is 0. The load lasts until it has returned too.
+	InjectFaults func()
 	// OverloadActions, if any, are injected instead of the usual faults. They are among ListOverloadActions.
 	OverloadActions []string
 	// ProbesPerSecond is the mean rate at which a Probe starts.
@@ -108,7 +110,11 @@ func (r *recorder) runClientsAndFaults(ctx context.Context) {
 	if r.options.FaultCount > 0 {
 		newInjector(r).run(ctx)
 	} else {
-		workload.Sleep(ctx, load.Duration)
+		endTime := time.Now().Add(load.Duration)
+		if r.options.InjectFaults != nil {
+			r.options.InjectFaults()
+		}
+		workload.Sleep(ctx, time.Until(endTime))
 	}
 	stopArrivals()
 	group.Wait()

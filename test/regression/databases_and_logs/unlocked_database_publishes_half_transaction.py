@@ -8,6 +8,9 @@ from conflict_harness import *
 PAGE_SIZE = 4096
 JOURNAL_PATH = "accounts.db-journal" if IS_CONTROL else "accounts.db-undo"
 
+# A stall of the machine must not hide the bug. The wait ends when that shows.
+OBSERVATION_SECONDS = 15 if IS_CONTROL else 45
+
 
 def run_test(cluster):
     writer, reader = cluster.connect(0, "alice"), cluster.connect(1, "bob")
@@ -20,7 +23,7 @@ def run_test(cluster):
     writer.flush(journal)
     writer.write(database, b"B" * PAGE_SIZE)
     writer.flush(database)
-    check(not wait_until(lambda: reader.read_file("accounts.db") != original, 15), "the second site reads no page of the open transaction",
+    check(not wait_until(lambda: reader.read_file("accounts.db") != original, OBSERVATION_SECONDS), "the second site reads no page of the open transaction",
           reader.read_file("accounts.db")[::PAGE_SIZE])
 
 
