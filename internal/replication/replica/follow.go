@@ -29,7 +29,7 @@ func (r *Replica) ApplyBatches(ctx context.Context, batches []*record.Batch, las
 		return err
 	}
 	r.sequences.addBatches(batches, r.config.Site)
-	r.lockAll()
+	r.lockAllAfterSaveGaps(ctx, update)
 	defer r.unlockAll()
 	r.moverPositions = collectMoverPositions(batches)
 	defer func() { r.moverPositions = nil }()
