@@ -24,3 +24,7 @@
 - **Rejected unbuilt:** Skipping the wait after a kill on the same disk. A block-level image from the same boot looks the same, and would show its old saves.
 - **In one process:** An office with 10 s of the busiest directory's saves pending restarted after 15 s, at a round trip of 250 ms. It caught up in 2.75 s and waited 2.4 s for ten racing names, with 433 reads of entry objects. So the 20 s need saturated processors.
 - **Why opening at once was not built:** The starved editors are those of the racing names, whose opens would still wait.
+- **Again at 485aa52e, with pairs,** seed 15096159596688935194, beside other work at a load average of 120 to 500: 308 reports, and no verdict or history, so the saves' errors are not known.
+  By the logs, 304 reports came while their office served nobody or in its first 2 s. Starts took 2 to 4 s in the first minute and mostly 9 to 29 s later, and most ended in the next fault within 20 s.
+  Each office also served for 68 to 100 s at times, and some editors got no turn then, which fits the queue for the file's lock. The profiled gateway got 0.6 cores. No refusal or hang was found, and nothing was changed.
+  In three runs with three or four single gateways on 4 saturated cores, every failed save was a lost connection.

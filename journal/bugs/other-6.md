@@ -28,3 +28,6 @@
 - **Nine needless copies of three later runs.** Of the eight whose histories were read, six hold the parent of two racing saves, which fits check-7. One is of an in-place save that was acknowledged as its gateway was killed. It and the last are not explained.
 - **The two needless copies at 82c98c68,** from the history and the logs. One is of the parent of two saves that began 0.6 s apart, which fits check-7. The other version had one child, whose save got no notice, so its verdict was *diverged*.
   Its office had served the older version in an outage 8 s before the editor's load. That fits `acceptedOlderVersion` in `conflict/load.go`, by which a late reopen is no load. The history does not name devices, so that is not proven.
+- **A duplicate in a run of four sites** on saturated cores, among 4,105 copies: the names 17 and 29 of one series held a save whose stale successor had asked for its copy at both of its steps. The gateway was killed twice 25 s later.
+  Two runs that logged every change of every conflict name made no duplicate among 7,790 copies, and removed about 140 in the ordinary way. It is not traced.
+  A lead from the code: `verifyNotStored` and the finish of an older version retire a pending copy without searching for duplicates of the head that it hid.
