@@ -249,6 +249,9 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 	}
 	var chosen *snapshot
 	dirty := h.volume.findCurrentBranch(file, h.stream, shown.Version, needsSession)
+	if dirty != nil && h.isOutdatedColleagueBranch(dirty, shown.Version) {
+		dirty = h.volume.findCurrentBranch(file, h.stream, shown.Version, false)
+	}
 	readsWrites := needsSession || dirty != nil && (dirty.isBeingCreated(h.stream) || h.mayFollowCreator(dirty))
 	switch {
 	case dirty != nil && !readsWrites && dirty.flushed != nil:
@@ -281,6 +284,12 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 	}
 	h.joinedSaveID = chosen.version.SaveId
 	return nil, chosen, nil
+}
+
+// isOutdatedColleagueBranch reports whether shown has replaced the data of the base of b, and the device of h has no session
+// in b. Unflushed writes to such a branch can last indefinitely, so they must not hide shown from h. It needs node.mu.
+func (h *fileHandle) isOutdatedColleagueBranch(b *branch, shown *record.Version) bool {
+	return h.isDataStream() && !b.isNew && namespace.IsLive(shown) && !h.volume.haveSameData(b.base.version, shown) && b.findDeviceSession("", h.client) == nil
 }
 
 // hasChangedStream reports whether the named stream of b has changes that its base lacks. It needs node.mu.
