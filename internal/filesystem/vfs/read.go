@@ -24,23 +24,32 @@ func (h *fileHandle) checkReadable() error {
 	return h.checkEpoch()
 }
 
-func (h *fileHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (count int, err error) {
+func (h *fileHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
 	if offset < 0 {
 		return 0, fmt.Errorf("read at offset %d, expected at least 0", offset)
 	}
-	readCtx := ctx
+	if ctx.Value(internalReadKey{}) != nil {
+		return h.executePlannedRead(ctx, buffer, plannedRead{offset: min(offset, MaxFileSize)})
+	}
+	return h.PlanRead(buffer, offset)(ctx)
+}
+
+func (h *fileHandle) executePlannedRead(ctx context.Context, buffer []byte, plan plannedRead) (count int, err error) {
+	readCtx, offset, isInternal := ctx, plan.offset, plan.sequence == 0
 	if h.getStream() == "" {
 		readCtx = cache.WithReader(ctx, h.reader)
 	}
-	if count, isAnswered, err := h.readSupersededVersion(readCtx, buffer, min(offset, MaxFileSize)); isAnswered {
-		return count, err
+	if !isInternal {
+		if count, isAnswered, err := h.readSupersededVersion(readCtx, buffer, plan); isAnswered {
+			return count, err
+		}
 	}
-	if count, err = h.readAndObserve(readCtx, buffer, min(offset, MaxFileSize)); err != nil {
+	if count, err = h.readAndObserve(readCtx, buffer, offset); err != nil {
 		return 0, errors.Join(err, h.recordFailedRead(ctx))
 	}
-	if ctx.Value(internalReadKey{}) == nil {
+	if !isInternal {
 		h.node.mu.Lock()
-		h.recordPassRead(offset, offset+int64(count))
+		h.recordPassRead(plan, count)
 		h.node.mu.Unlock()
 	}
 	if offset == 0 {

@@ -15,8 +15,10 @@ import (
 // readPass is what a handle has read since it last read offset 0.
 type readPass struct {
 	ranges rangeSet
-	// lastEnd is the end of the last read that did not use superseded.
-	lastEnd int64
+	// lastEnd is the end of the last read that did not use superseded, and lastSequence its plannedRead.sequence.
+	lastEnd      int64
+	lastSequence uint64
+	plannedCount uint64
 	// hasUnflushedBytes means that ranges belongs to no version.
 	hasUnflushedBytes bool
 	// isUnleased is set by JoinCache.
@@ -27,9 +29,10 @@ type readPass struct {
 // supersededRead is an unfinished read of a version that a save is rewriting, or has rewritten.
 type supersededRead struct {
 	// The content of version is retained.
-	version    *record.Version
-	nextOffset int64
-	writer     *session
+	version *record.Version
+	// nextOffset is the end of the last planned read in version. requestedEnd is the end of its request, which may be beyond that.
+	nextOffset, requestedEnd int64
+	writer                   *session
 	// isWhole is set once writer has emptied the file or written over half of it. A smaller update is no new save.
 	isWhole bool
 	// hasWriterLocked is set once any client that locks has changed the file since version.
@@ -41,17 +44,15 @@ func (h *fileHandle) tracksReadPass() bool {
 	return h.isDataStream() && !h.hasWritten && !h.followsAllWrites && !h.canWrite
 }
 
-// recordPassRead follows a read of the handle's version or session.
-func (h *fileHandle) recordPassRead(start, end int64) {
-	p := &h.pass
-	if !h.tracksReadPass() || start == end {
+// recordPassRead follows a read of count bytes of the handle's version or session.
+func (h *fileHandle) recordPassRead(plan plannedRead, count int) {
+	p, start, end := &h.pass, plan.offset, plan.offset+int64(count)
+	if !h.tracksReadPass() || count == 0 {
 		return
 	}
-	if start == 0 && len(p.ranges) > 0 && p.ranges[0].start == 0 {
-		p.ranges, p.hasUnflushedBytes = p.ranges[:0], false
+	if p.ranges.add(start, end); plan.sequence > p.lastSequence {
+		p.lastEnd, p.lastSequence = end, plan.sequence
 	}
-	p.ranges.add(start, end)
-	p.lastEnd = end
 	p.hasUnflushedBytes = p.hasUnflushedBytes || h.session != nil && slices.ContainsFunc(h.session.stream.sessions, func(s *session) bool {
 		return s.isDirty() && (s.hasEmptied || s.evidence.written.listGaps(start, end).countBytes() < end-start)
 	})
@@ -91,7 +92,7 @@ func (h *fileHandle) supersedeReadPass(writer *session, c change, hasWriterLocke
 			return
 		}
 		h.volume.config.Cache.Retain(version.Content)
-		p.superseded = &supersededRead{version: version, nextOffset: p.lastEnd, writer: writer}
+		p.superseded = &supersededRead{version: version, nextOffset: p.lastEnd, requestedEnd: p.lastEnd, writer: writer}
 	}
 	old := p.superseded
 	old.hasWriterLocked = old.hasWriterLocked || hasWriterLocked
@@ -131,7 +132,7 @@ func (h *fileHandle) releaseLockedUpdate() {
 // selectSupersededVersion returns the version that a read at offset continues, or nil for what the handle reads now.
 func (h *fileHandle) selectSupersededVersion(offset int64) *record.Version {
 	h.releaseFinishedUpdate()
-	if old := h.pass.superseded; old != nil && offset == old.nextOffset {
+	if old := h.pass.superseded; old != nil && (offset == old.nextOffset || offset == old.requestedEnd) {
 		return old.version
 	} else if old == nil && h.isInvalidated && h.branch == nil && offset > 0 && offset == h.pass.lastEnd {
 		return h.getPinnedData() // No client cache holds the newer version.
@@ -140,42 +141,87 @@ func (h *fileHandle) selectSupersededVersion(offset int64) *record.Version {
 	return nil
 }
 
-// readSupersededVersion reports whether it has answered the read. That is no load of the handle's present version.
-func (h *fileHandle) readSupersededVersion(ctx context.Context, buffer []byte, offset int64) (count int, isAnswered bool, err error) {
-	file, contents := h.node, h.volume.config.Cache
-	file.mu.Lock()
-	mayContinue := h.pass.superseded != nil && !h.isInvalidated || h.isInvalidated && h.pass.isUnleased
-	if h.isClosed || !mayContinue || ctx.Value(internalReadKey{}) != nil {
-		file.mu.Unlock()
-		return 0, false, nil
+// ReadPlanner is implemented by the handles of live files.
+type ReadPlanner interface {
+	// PlanRead is the part of ReadAt that depends on the order of requests, and does not block. The caller must call read
+	// once. Those calls may overlap, in any order. offset must not be negative.
+	PlanRead(buffer []byte, offset int64) (read func(context.Context) (int, error))
+}
+
+// plannedRead is what a read continues, as of its turn among the handle's reads.
+type plannedRead struct {
+	// sequence is 0 for an internal read, which is in no pass.
+	sequence       uint64
+	offset, length int64
+	// version, with retained content, is nil for what the handle reads now.
+	version *record.Version
+	// superseded is that of the handle after the plan.
+	superseded *supersededRead
+}
+
+// PlanRead implements ReadPlanner. The caller does not hold node.mu.
+func (h *fileHandle) PlanRead(buffer []byte, offset int64) func(context.Context) (int, error) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	p := &h.pass
+	p.plannedCount++
+	plan := plannedRead{sequence: p.plannedCount, offset: min(offset, MaxFileSize), length: int64(len(buffer))}
+	if h.planSupersededRead(&plan); plan.version == nil && offset == 0 && len(buffer) > 0 && len(p.ranges) > 0 && p.ranges[0].start == 0 {
+		p.ranges, p.hasUnflushedBytes = p.ranges[:0], false
 	}
-	version := h.selectSupersededVersion(offset)
-	old := h.pass.superseded
-	if version != nil && h.branch == nil && !h.isInvalidated && version == h.getPinnedData() {
-		version = nil // It is an ordinary read.
-		old.nextOffset = min(offset+int64(len(buffer)), namespace.DataSize(old.version))
+	return func(ctx context.Context) (int, error) { return h.executePlannedRead(ctx, buffer, plan) }
+}
+
+// planSupersededRead completes plan, and advances the sequential read as if plan had succeeded.
+func (h *fileHandle) planSupersededRead(plan *plannedRead) {
+	p := &h.pass
+	defer func() { plan.superseded = p.superseded }()
+	if mayContinue := p.superseded != nil && !h.isInvalidated || h.isInvalidated && p.isUnleased; h.isClosed || !mayContinue {
+		return
 	}
-	contents.Retain(version.GetContent())
-	file.refreshRecords()
-	file.mu.Unlock()
+	defer h.node.refreshRecords()
+	version := h.selectSupersededVersion(plan.offset)
 	if version == nil {
+		return
+	}
+	isOrdinary := h.branch == nil && !h.isInvalidated && version == h.getPinnedData()
+	if !isOrdinary {
+		plan.version = version
+		h.volume.config.Cache.Retain(version.Content)
+	}
+	size, end := namespace.DataSize(version), plan.offset+plan.length
+	switch old := p.superseded; {
+	case old == nil:
+		p.lastEnd, p.lastSequence = min(end, size), plan.sequence
+	case isOrdinary || plan.offset != size:
+		old.nextOffset, old.requestedEnd = min(end, size), end
+	default: // The reader has had the end of its version.
+		h.releaseSupersededRead()
+		p.ranges = nil
+	}
+}
+
+// readSupersededVersion reports whether it has answered the read. That is no load of the handle's present version.
+func (h *fileHandle) readSupersededVersion(ctx context.Context, buffer []byte, plan plannedRead) (count int, isAnswered bool, err error) {
+	file, p := h.node, &h.pass
+	file.mu.Lock()
+	if plan.version == nil && (p.superseded != plan.superseded || h.isInvalidated) { // A save has begun since the plan.
+		h.planSupersededRead(&plan)
+	}
+	file.mu.Unlock()
+	if plan.version == nil {
 		return 0, false, nil
 	}
-	defer contents.Release(version.Content)
-	if count, err = h.volume.readVersion(ctx, version, "", buffer, offset); err != nil {
-		return 0, true, err
+	defer h.volume.config.Cache.Release(plan.version.Content)
+	if count, err = h.volume.readVersion(ctx, plan.version, "", buffer, plan.offset); err == nil {
+		return count, true, nil
 	}
 	file.mu.Lock()
 	defer file.mu.Unlock()
-	switch {
-	case old == nil:
-		h.pass.lastEnd = offset + int64(count)
-	case count > 0:
-		old.nextOffset = offset + int64(count)
-	case h.pass.superseded == old: // The reader has had the end of its version.
-		h.releaseSupersededRead()
-		h.pass.ranges = nil
-		file.refreshRecords()
+	if old := plan.superseded; old != nil { // The client may repeat the read.
+		old.nextOffset = min(old.nextOffset, plan.offset)
+	} else {
+		p.lastEnd = min(p.lastEnd, plan.offset)
 	}
-	return count, true, nil
+	return 0, true, err
 }

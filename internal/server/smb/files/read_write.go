@@ -50,6 +50,14 @@ func (s *Server) admitRead(o *open, offset uint64) error {
 	return s.admitUnleasedAccess(o, accessOther)
 }
 
+// planRead must precede PrepareToBlock, up to which a connection's requests run in the order of their arrival.
+func (o *open) planRead(buffer []byte, offset int64) func(context.Context) (int, error) {
+	if planner, isFile := o.handle.(vfs.ReadPlanner); isFile {
+		return planner.PlanRead(buffer, offset)
+	}
+	return func(ctx context.Context) (int, error) { return o.handle.ReadAt(ctx, buffer, offset) }
+}
+
 func (s *Server) executeRead(request *Request, o *open) wire.Status {
 	const responseSize = 16
 	body := request.getBody()
@@ -66,19 +74,23 @@ func (s *Server) executeRead(request *Request, o *open) wire.Status {
 	if err := s.admitRead(o, offset); err != nil {
 		return s.convertError(err)
 	}
-	o.followAppends(request)
-	s.enablePrefetch(request, o)
 	start := len(request.Reply)
 	dataStart := start + responseSize
 	reply := slices.Grow(request.Reply, responseSize+int(length))
-	count := 0
+	var read func(context.Context) (int, error)
 	if length > 0 {
+		read = o.planRead(reply[dataStart:dataStart+int(length)], int64(offset))
+	}
+	o.followAppends(request)
+	s.enablePrefetch(request, o)
+	count := 0
+	if read != nil {
 		request.Exchange.PrepareToBlock()
 		if offset >= minBulkOffset && length >= minBulkLength {
 			request.Exchange.AcquireBulkPermit()
 		}
 		var err error
-		if count, err = o.handle.ReadAt(request.Context, reply[dataStart:dataStart+int(length)], int64(offset)); err != nil {
+		if count, err = read(request.Context); err != nil {
 			return s.convertError(err)
 		}
 		if !o.hasRead.Swap(true) {
