@@ -52,6 +52,8 @@ type connection struct {
 	negotiated      *negotiation
 	isAuthenticated atomic.Bool
 	logonTimer      *time.Timer
+	// isUnreachable is set before a liveness check ends the connection.
+	isCheckingLiveness, isUnreachable atomic.Bool
 
 	// setupMu serializes SESSION_SETUP.
 	setupMu sync.Mutex
@@ -109,7 +111,7 @@ func (c *connection) readRequests() {
 		x, err := c.readExchange()
 		if err != nil {
 			c.fail(err)
-			c.release(isClientFailure(err))
+			c.release(isClientFailure(err) || c.isUnreachable.Load())
 			return
 		}
 		if err := c.executeExchange(x); err != nil {

@@ -5,6 +5,7 @@ package smb
 import (
 	"net"
 	"sync/atomic"
+	"syscall"
 )
 
 func newSocket(accepted net.Conn, _ *atomic.Int32) socket { return polledSocket{accepted} }
@@ -12,3 +13,5 @@ func newSocket(accepted net.Conn, _ *atomic.Int32) socket { return polledSocket{
 func limitUnsentBytes(net.Conn) {}
 
 func setAcknowledgementTimeout(net.Conn) {}
+
+func queryPeerSilence(syscall.RawConn) peerSilence { return peerSilence{} }
