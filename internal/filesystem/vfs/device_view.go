@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/record"
@@ -32,10 +34,26 @@ func (check *saveCheck) getView() deviceView { return check.found.getView() }
 
 func (r deviceRecord) getView() deviceView {
 	view := deviceView{r.getOtherData(), r.Record.GetLayers()}
+	if !r.NamesCurrentVersion {
+		view.layers = listLayersOverContent(r.Record)
+	}
 	if lacksLayers(r.Record) {
 		view.loaded = contentPrefix{}
 	}
 	return view
+}
+
+// listLayersOverContent returns the layers of loaded, which may be nil, for a view that starts from its Content. That version
+// has the earlier writes or what has replaced them, so their layers belong only over Previous, and get no ranges here.
+func listLayersOverContent(loaded *record.LoadRecord) []*record.ViewLayer {
+	layers := slices.Clone(loaded.GetLayers())
+	for index, layer := range layers {
+		if layer.SaveTime != 0 && layer.SaveTime <= loaded.SaveTime {
+			layers[index] = proto.CloneOf(layer)
+			layers[index].Ranges = nil
+		}
+	}
+	return layers
 }
 
 // lacksLayers reports whether an earlier release has recorded a partial write in loaded, which may be nil, without its ranges.

@@ -78,7 +78,7 @@ func newLoadRecord(version *record.Version) *record.LoadRecord {
 // setPrevious makes loaded say that the device may still be editing earlier, which is nil if unknown.
 func setPrevious(loaded, earlier *record.LoadRecord) {
 	loaded.Previous = cmp.Or(earlier.GetContent(), &record.Content{Size: -1})
-	loaded.PreviousStreamBytes, loaded.Layers = earlier.GetStreamBytes(), earlier.GetLayers()
+	loaded.PreviousStreamBytes, loaded.Layers = earlier.GetStreamBytes(), listLayersOverContent(earlier)
 	loaded.HasUnlistedVersion = earlier.GetPrevious() != nil || hasFurtherVersion(earlier, getRecordDataID(loaded))
 }
 

@@ -218,7 +218,7 @@ func (t *transaction) comparePatch(check *saveCheck, kind conflict.Comparison) (
 		}
 		var earlier deviceView // The device may have read its last version only in the background.
 		if loaded := check.found.Record; loaded != nil && !check.found.NamesCurrentVersion {
-			earlier = deviceView{getPreviousData(loaded), view.layers}
+			earlier = deviceView{getPreviousData(loaded), loaded.Layers}
 		}
 		request.evaluate = func(ctx context.Context) comparisonResult {
 			origin := v.findPatchOrigin(ctx, view, current, saved, written)
