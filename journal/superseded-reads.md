@@ -6,7 +6,7 @@ Linux sends the reads of later opens through the same handle, and a reader that 
 - **Fix:** `vfs/read_pass.go`. If a save empties the file, or writes all that such a read-only handle has read and the next byte, a READ that continues the last one gets the earlier version.
   Any other READ gets the save. An update of at most half the file is seen once it has ended, and any change by a client that locks after the reader's next lock.
 - **Cost:** While a handle with a session has such an unfinished read, its reclaim is refused. A reader of records that takes no new lock misses a whole update if it goes on with the very next record. No time was measured.
-- **Remains:** A reader that seeks, has several reads in flight ([handles4-10](bugs/handles4-10.md)), or had read the whole file, still sees a save, as on any file server. So does any reader if the save writes the header last, or if the gateway restarts between the save and the reader's next lock.
+- **Remains:** A reader that seeks, has reads in flight while the save overtakes it or beyond the end ([handles4-10](bugs/handles4-10.md)), or had read the whole file, still sees a save, as on any file server. So does any reader if the save writes the header last, or if the gateway restarts between the save and the reader's next lock.
   `open_files/locking_reader_that_seeks_mixes_save_in_place.py` is the expected failure.
 - **Tests:** `TestSequentialReadHasOneVersion`, whose seeds fail without the call in `beginChange`, and three more in `smb/files/read_pass_test.go`.
 

@@ -1,6 +1,8 @@
-# clients11-1: a stale patch brings back the editor's write from before its reload
+# clients11-1: a stale patch brought back its editor's write from before a reload
 
-- **Found by:** a tester (a model), with random turns at one file. df049876 has it too.
-- **Shows as:** the name has a document that nobody saved, and the editor's is in no file. The colleague's has a copy.
-- **Cause:** `setPrevious` carries the layers of the previous version into the record of a reload. Once that is outdated, `getView` applies them to the reloaded version.
-- **Expected failure:** `stale_saves/stale_patch_restores_write_from_before_reload.py`.
+- **Found by:** a tester (a model). df049876 has it too.
+- **Showed as:** the name got a document that nobody had, and the stale editor's was in no file.
+- **Cause:** A load record keeps the device's earlier patches for the view of its previous version. Once the record was outdated, they were laid over the reloaded version too.
+- **Fix:** A view that starts from a version omits the patches that are no later than it (`listLayersOverContent`).
+- **Cost:** If the reload was a scanner's, a later stale patch is judged as after an earlier whole save: a change between the two loads that it overwrites gets a notice.
+- **Tests:** `stale_saves/stale_patch_restores_write_from_before_reload.py`, and `TestStalePatchBuildsOnLastLoad`, of whose 60 seeds 13 failed before.
