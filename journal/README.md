@@ -7,6 +7,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 
 - [One file for each bug](bugs): who found it, its cause, its fix and its test
 - [Open bugs and unconfirmed leads](open-bugs.md), and [the limits of the promises](limits-of-the-promises.md)
+- [Contradictions in the manual](manual-contradictions.md)
 - [The regression suite](regression-suite.md), and [how strict the checks are](strict-checks.md)
 
 ## Conflicts and the local view
