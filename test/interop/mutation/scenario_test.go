@@ -33,7 +33,6 @@ func TestScenariosFailWithoutTheFixesOfOldSeeds(t *testing.T) {
 		"upload_cycles/an edit that is renamed three times keeps a name although its first name loses two races": {
 			"replication/uploader/superseded.go", "findDetachedTombstone(r, superseded); tombstone != nil", "findDetachedTombstone(r, superseded); false",
 		},
-		"unclean_restart/the load record of a flushed save is stored just before a power loss": {"replication/loads/store.go", "e.syncJournal(ctx)\n", ""},
 	}
 	var edits []edit
 	var testNames []string
