@@ -2,16 +2,10 @@ package scenarios
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"sitefs/internal/server/site"
-	"sitefs/internal/storage/objectstore"
-	"sitefs/internal/storage/record"
 )
 
 // The tests in this file are expected failures, as in open_bugs_test.go.
@@ -31,8 +25,8 @@ func TestDamagedSaveUndoesItsStoredRenameAside(t *testing.T) {
 	})
 }
 
-// The control case has no restart.
-func TestDamageToStoredBytesLosesNoFlushAcrossARestart(t *testing.T) {
+// The damaged bytes share a checksum with bytes that have been overwritten since. The control case has no restart.
+func TestDamageBesideOverwrittenBytesLosesNoFlushAcrossARestart(t *testing.T) {
 	const content = "v1*2000000"
 	restartScript := "A crash; "
 	if selectOpenBugCase(t) {
@@ -41,10 +35,9 @@ func TestDamageToStoredBytesLosesNoFlushAcrossARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, true)
 		c.runScript("A open h f create; A write-at h 0 " + content + "; A flush h; wait 1m; B read f => " + content)
-		c.runScript("A partition; wait 30s; A mkdir other; A write-at h 2000000 row0; A flush h; wait 1m")
+		c.runScript("A partition; wait 30s; A mkdir other; A write-at h 1999984 0123456789abcdefrow0; A flush h; wait 1m")
 		c.gateways[0].damageContent(content, 2_000_000-16)
 		c.runScript(restartScript + "A heal; wait 10m; B size f => 2000004")
-		c.gateways[1].assertBytes("f", c.parseContent(content+"+row0"))
 	})
 }
 
@@ -102,33 +95,6 @@ func TestMoveOfAnEarlyOutcomeDelaysNoOtherDirectory(t *testing.T) {
 		c.runScript("B read f => v2; B " + change + "; B.colleague write unrelated/other v1; wait 4s")
 		assert.NotZero(t, c.gateways[1].site.Uploader.Statistics().PutCount, "the upload of unrelated/other has not begun after 4s")
 		c.healSequencerAndWriter()
-	})
-}
-
-// The destruction of B stands for the eviction of the file from its cache. The control case has no restart.
-func TestSlowCheckOfRewrittenChunksSurvivesARestart(t *testing.T) {
-	restartScript := "B crash; "
-	if selectOpenBugCase(t) {
-		restartScript = ""
-	}
-	synctest.Test(t, func(t *testing.T) {
-		c, data := startCluster(t, true), generateRandomBytes(1, 3*mebibyte)
-		author, reader := c.gateways[1], c.gateways[2]
-		author.adjustConfig = func(config *site.Config) { config.Cache.Checker = silentChecker{} }
-		c.runScript("A partition; C partition; B crash")
-		author.writeAndPause("model", data, func() {})
-		c.runScript("wait 1m")
-		packs, err := c.getStore().List(c.ctx, objectstore.ListOptions{Prefix: record.PackPrefix})
-		require.NoError(t, err)
-		_, err = c.getStore().Put(c.ctx, packs.Objects[0].Key, generateRandomBytes(2, int(packs.Objects[0].Size)), objectstore.Condition{})
-		require.NoError(t, err)
-
-		edited := append(slices.Clone(data), "one more sheet"...)
-		author.writeAndPause("model", edited, func() {})
-		c.runScript("wait 10s")
-		require.Zero(t, author.site.GetBacklog().PendingCount)
-		c.runScript(restartScript + "wait 10m; B destroy; C heal; wait 5m")
-		reader.assertBytes("model", edited)
 	})
 }
 

@@ -92,6 +92,9 @@ func (s *session) commitWrites(ctx context.Context, mode commitMode) error {
 	if err := h.sealSession(ctx, c); err != nil {
 		return err
 	}
+	if err := h.volume.config.Cache.FindDeferredDamage(ctx, c.draft.Version.Content); err != nil {
+		return errors.Join(ErrIncompleteSave, err)
+	}
 	if c.hasDiverged() {
 		return b.saveDiverged(ctx, c)
 	}

@@ -22,6 +22,8 @@ type blob struct {
 	id uint64
 	// account is nil if the blob has no writer.
 	account *account
+	// isRecovered says that an earlier process wrote the blob.
+	isRecovered bool
 
 	// Guarded by Cache.mu. recordIDs describe recordedSize bytes, and sealed content may have the first sealedSize.
 	// Invariant: sealedSize <= recordedSize <= checksums.Size, and a file is synced up to recordedSize.
@@ -38,6 +40,8 @@ type blob struct {
 	hasUsedPeer atomic.Bool
 	// storedForm is nil until a content with bytes of the blob is stored.
 	storedForm atomic.Pointer[storedForm]
+	// deferredCheck is nil unless FindDamage has left bytes of the blob to a task.
+	deferredCheck atomic.Pointer[deferredCheck]
 
 	// writer and syncing are set before isFile. writer stays open until the blob is complete and synced, because
 	// the kernel may forget a write-back error of a closed file.

@@ -213,6 +213,8 @@ type Cache struct {
 	pendingPins map[string]uint64
 	// isCheckOverdue has the chunks of the checks that continue after their save. See rewrittenSet.
 	isCheckOverdue map[slab.Key]bool
+	// recoveredChecks are the overdue checks of an earlier process, until EnableStreaming.
+	recoveredChecks []*rewrittenSet
 }
 
 // Open recovers the local content in config.Journal. The caller then retains what it still needs,

@@ -343,6 +343,25 @@ func TestStartVerifiesTheCacheOnlyIfItWasNotSynced(t *testing.T) {
 	}
 }
 
+func TestPinFetchesDamagedItemsAgain(t *testing.T) {
+	for seed := range 16 {
+		site, data := newTestSite(t, newTestStore(), Config{}), makeData(1, []int{1500, 100_000}[seed%2])
+		stored := site.publish(data)
+		requireNoError(t, site.items.Close())
+		for _, name := range slices.DeleteFunc(site.disk.FileNames(), func(name string) bool { return !strings.HasPrefix(name, "cache/") }) {
+			file, err := site.disk.Open(name)
+			requireNoError(t, err)
+			fileBytes, _ := file.Size()
+			_, err = file.WriteAt([]byte("corrupt"), fileBytes*int64(seed)/16)
+			requireNoError(t, errors.Join(err, file.Sync()))
+		}
+		site = site.restart()
+		requireNoError(t, site.Pin(t.Context(), "pin", stored))
+		site.store.isUnreachable.Store(true)
+		site.assertContent(stored, data)
+	}
+}
+
 func TestContentIsCachedAgainAfterTheLossOfItsFiles(t *testing.T) {
 	for _, damage := range []string{"remove", "truncate", "zero"} {
 		for _, size := range []int{1500, 100_000} {

@@ -123,7 +123,7 @@ func (c *Cache) recoverContents() error {
 	blobs := map[uint64]*blob{0: nil}
 	getBlob := func(id uint64) *blob {
 		if _, exists := blobs[id]; !exists {
-			blobs[id] = &blob{id: id, referenceCount: 1, isComplete: true}
+			blobs[id] = &blob{id: id, referenceCount: 1, isComplete: true, isRecovered: true}
 			c.recovered = append(c.recovered, blobs[id])
 		}
 		return blobs[id]

@@ -242,6 +242,9 @@ func (c *Cache) recoverUploadedPack(id journal.ID, data []byte) error {
 		return fmt.Errorf("decode uploaded-pack record %d: %w", id, err)
 	}
 	local := c.contents[uploaded.LocalId]
+	if local != nil && len(uploaded.UncheckedChunks) > 0 {
+		return c.recoverOverdueCheck(id, &uploaded, local)
+	}
 	if local == nil || c.config.Runtime.Now().Sub(time.Unix(0, uploaded.Time)).Abs() > c.config.MaxResumeAge {
 		c.config.Journal.Retire(id)
 		return nil

@@ -10,7 +10,7 @@ import (
 )
 
 // Pin fetches content and protects it from eviction, across restarts, until name is unpinned or
-// pinned to other content. Local content is protected from its Promote on.
+// pinned to other content. Local content is protected from its Promote on. Cached items that no pin had are verified.
 func (c *Cache) Pin(ctx context.Context, name string, content *record.Content) error {
 	c.mu.Lock()
 	delete(c.pendingPins, name)
@@ -32,9 +32,12 @@ func (c *Cache) Pin(ctx context.Context, name string, content *record.Content) e
 		if err != nil {
 			return err
 		}
-		if err := c.setPin(name, listItemKeys(v, content.LocalId)); err != nil {
+		keys := listItemKeys(v, content.LocalId)
+		unpinnedKeys := c.items.ListUnpinned(keys)
+		if err := c.setPin(name, keys); err != nil {
 			return err
 		}
+		c.items.DropUnreadable(ctx, unpinnedKeys) // They are fetched below.
 		if !c.items.Contains(v.key) {
 			c.cacheItems(v.encodeItem())
 		}

@@ -29,6 +29,7 @@ func (c *Cache) prepare(ctx context.Context, content, deltaBase *record.Content,
 	local := c.acquireLocal(content)
 	if local != nil {
 		defer c.releaseLocal(local.id)
+		c.assumeStoredForm(local, deltaBase)
 	} else {
 		stored, err := c.requireStored(content)
 		if err != nil {

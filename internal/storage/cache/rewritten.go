@@ -11,6 +11,7 @@ import (
 	"sitefs/internal/platform"
 	"sitefs/internal/platform/priority"
 	"sitefs/internal/storage/cache/slab"
+	"sitefs/internal/storage/journal"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
@@ -36,6 +37,8 @@ type rewrittenSet struct {
 	// These are guarded by cache.mu. isOverdue means that the save has stopped waiting for err.
 	hasEnded, isOverdue bool
 	err                 error
+	// recordIDs let another process resume an overdue check.
+	recordIDs []journal.ID
 }
 
 // rewrittenCheck is the part of a rewrittenSet in one base.
@@ -93,7 +96,7 @@ func (s *rewrittenSet) runChecks(checks []rewrittenCheck) {
 	if s.checked.Set(); !isOverdue {
 		return
 	}
-	defer c.releaseLocal(s.local.id)
+	defer s.endOverdueCheck()
 	if err != nil {
 		err = s.repairChunks()
 	}
@@ -101,16 +104,11 @@ func (s *rewrittenSet) runChecks(checks []rewrittenCheck) {
 	for index := 0; err != nil && (usesRelay || len(checks) > 1) && index < len(checks); index++ {
 		_ = c.downloadCheckedRanges(c.lifetime, checks[index]) // It reports damage.
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, key := range s.keys {
-		delete(c.isCheckOverdue, key)
-	}
 }
 
 // repairChunks verifies the packs of the checked chunks, and repairs them from the journal. It retries until the store answers.
 func (s *rewrittenSet) repairChunks() error {
-	c, chunks := s.cache, slices.SortedFunc(maps.Keys(s.offsets), func(a, b *record.Chunk) int { return cmp.Compare(s.offsets[a], s.offsets[b]) })
+	c, chunks := s.cache, s.listChunks()
 	readChunk := func(chunk *record.Chunk) []byte {
 		data := make([]byte, chunk.Size)
 		_ = c.readExtents(c.lifetime, s.local.extents.getRange(s.offsets[chunk], s.offsets[chunk]+chunk.Size), data) // repairPack verifies it.
@@ -123,6 +121,11 @@ func (s *rewrittenSet) repairChunks() error {
 			return err
 		}
 	}
+}
+
+// listChunks returns the checked chunks by offset.
+func (s *rewrittenSet) listChunks() []*record.Chunk {
+	return slices.SortedFunc(maps.Keys(s.offsets), func(a, b *record.Chunk) int { return cmp.Compare(s.offsets[a], s.offsets[b]) })
 }
 
 // HasOverdueCheck reports whether a stored save names packs that are not known to be intact yet.
@@ -154,13 +157,19 @@ func (s *rewrittenSet) confirm(ctx context.Context) bool {
 		return false
 	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !s.hasEnded && !s.isOverdue {
-		s.isOverdue = true
-		s.local.referenceCount++
-		for _, key := range s.keys {
-			c.isCheckOverdue[key] = true
-		}
+	needsRecord := !s.hasEnded && !s.isOverdue
+	c.mu.Unlock()
+	var recordIDs []journal.ID
+	if needsRecord {
+		recordIDs = s.journalOverdueCheck()
 	}
-	return s.isOverdue || s.err == nil
+	c.mu.Lock()
+	if !s.hasEnded && !s.isOverdue {
+		s.markOverdue()
+		s.recordIDs, recordIDs = recordIDs, nil
+	}
+	isConfirmed := s.isOverdue || s.err == nil
+	c.mu.Unlock()
+	c.config.Journal.Retire(recordIDs...)
+	return isConfirmed
 }

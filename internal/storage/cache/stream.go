@@ -60,8 +60,11 @@ type streamedPack struct {
 	err error
 }
 
-// EnableStreaming allows uploads before Prepare. The caller has checked that the store is the volume's.
-func (c *Cache) EnableStreaming() { c.isStreamingEnabled.Store(true) }
+// EnableStreaming allows uploads before Prepare, and resumes overdue checks. The caller has checked that the store is the volume's.
+func (c *Cache) EnableStreaming() {
+	c.isStreamingEnabled.Store(true)
+	c.resumeOverdueChecks()
+}
 
 // AllowStreaming lets a large copy upload its new chunks behind the writer. It must precede the first
 // write. listBases is called at most once, and observe for each pack, with no lock held.

@@ -263,10 +263,13 @@ type UploadedPack struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	LocalId uint64                 `protobuf:"fixed64,1,opt,name=local_id,json=localId,proto3" json:"local_id,omitempty"`
 	// Unix nanoseconds.
-	Time          int64    `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	Chunks        []*Chunk `protobuf:"bytes,3,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Time   int64    `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Chunks []*Chunk `protobuf:"bytes,3,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	// In a record without chunks: the reused chunks whose check continues after the save, and their offsets in the content.
+	UncheckedChunks  []*Chunk `protobuf:"bytes,4,rep,name=unchecked_chunks,json=uncheckedChunks,proto3" json:"unchecked_chunks,omitempty"`
+	UncheckedOffsets []int64  `protobuf:"varint,5,rep,packed,name=unchecked_offsets,json=uncheckedOffsets,proto3" json:"unchecked_offsets,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UploadedPack) Reset() {
@@ -316,6 +319,20 @@ func (x *UploadedPack) GetTime() int64 {
 func (x *UploadedPack) GetChunks() []*Chunk {
 	if x != nil {
 		return x.Chunks
+	}
+	return nil
+}
+
+func (x *UploadedPack) GetUncheckedChunks() []*Chunk {
+	if x != nil {
+		return x.UncheckedChunks
+	}
+	return nil
+}
+
+func (x *UploadedPack) GetUncheckedOffsets() []int64 {
+	if x != nil {
+		return x.UncheckedOffsets
 	}
 	return nil
 }
@@ -514,11 +531,13 @@ const file_content_proto_rawDesc = "" +
 	"\ais_file\x18\x03 \x01(\bR\x06isFile\x12\x1f\n" +
 	"\vfirst_block\x18\x04 \x01(\x03R\n" +
 	"firstBlock\x12\x1c\n" +
-	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"k\n" +
+	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\xd9\x01\n" +
 	"\fUploadedPack\x12\x19\n" +
 	"\blocal_id\x18\x01 \x01(\x06R\alocalId\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12,\n" +
-	"\x06chunks\x18\x03 \x03(\v2\x14.sitefs.record.ChunkR\x06chunks\"z\n" +
+	"\x06chunks\x18\x03 \x03(\v2\x14.sitefs.record.ChunkR\x06chunks\x12?\n" +
+	"\x10unchecked_chunks\x18\x04 \x03(\v2\x14.sitefs.record.ChunkR\x0funcheckedChunks\x12+\n" +
+	"\x11unchecked_offsets\x18\x05 \x03(\x03R\x10uncheckedOffsets\"z\n" +
 	"\x0eCachedManifest\x123\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x17.sitefs.record.ManifestR\bmanifest\x123\n" +
 	"\blocation\x18\x02 \x01(\v2\x17.sitefs.record.LocationR\blocation\"\x97\x01\n" +
@@ -560,15 +579,16 @@ var file_content_proto_depIdxs = []int32{
 	1,  // 0: sitefs.record.LocalContent.extents:type_name -> sitefs.record.Extent
 	7,  // 1: sitefs.record.LocalContent.bases:type_name -> sitefs.record.Content
 	8,  // 2: sitefs.record.UploadedPack.chunks:type_name -> sitefs.record.Chunk
-	9,  // 3: sitefs.record.CachedManifest.manifest:type_name -> sitefs.record.Manifest
-	10, // 4: sitefs.record.CachedManifest.location:type_name -> sitefs.record.Location
-	7,  // 5: sitefs.record.ContentCheck.content:type_name -> sitefs.record.Content
-	6,  // 6: sitefs.record.ContentCheck.ranges:type_name -> sitefs.record.ByteRange
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 3: sitefs.record.UploadedPack.unchecked_chunks:type_name -> sitefs.record.Chunk
+	9,  // 4: sitefs.record.CachedManifest.manifest:type_name -> sitefs.record.Manifest
+	10, // 5: sitefs.record.CachedManifest.location:type_name -> sitefs.record.Location
+	7,  // 6: sitefs.record.ContentCheck.content:type_name -> sitefs.record.Content
+	6,  // 7: sitefs.record.ContentCheck.ranges:type_name -> sitefs.record.ByteRange
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_content_proto_init() }

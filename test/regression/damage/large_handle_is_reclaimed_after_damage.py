@@ -26,6 +26,16 @@ def open_durable(client, path, disposition, lease_key, lost_handle=None):
     return client.send_request(5, body + padded + contexts)[64:80]
 
 
+def close_handle(client, handle):
+    """Skips the lease breaks that precede the response, which Client.close would take for a success."""
+    body = client.send_request(6, struct.pack("<HHI", 24, 0, 0) + handle)
+    while struct.unpack_from("<H", body)[0] != 60:
+        response = client.receive_exactly(struct.unpack(">I", client.receive_exactly(4))[0])
+        if (status := struct.unpack_from("<I", response, 8)[0]) not in (0, 0x103):
+            raise SMBError(status)
+        body = response[64:]
+
+
 def damage_written_bytes(gateway, pattern):
     state_directory = pathlib.Path(gateway.state_directory)
     for path in *state_directory.glob("blobs/*"), *state_directory.glob("journal/*.v1"):
@@ -53,7 +63,7 @@ def run_test(cluster):
     try:
         handle = open_durable(author, "model.rvt", OPEN, lease_key, handle)
         author.write(handle, b"end", len(content))
-        author.close(handle)
+        close_handle(author, handle)
     except SMBError as error:
         check(True, "the client gets an error", error.name)
         return

@@ -2,6 +2,7 @@ package slab
 
 import (
 	"cmp"
+	"context"
 	"slices"
 )
 
@@ -14,6 +15,20 @@ func (s *Store) dropIfUnreadable(item member) bool {
 		s.dropUnreadable(item.key, item.location, err)
 	}
 	return err != nil
+}
+
+// DropUnreadable reads the items of keys until ctx ends, and drops the damaged ones. That is no use for eviction.
+func (s *Store) DropUnreadable(ctx context.Context, keys []Key) {
+	var buffer []byte
+	getBuffer := func(size int64) []byte {
+		buffer = slices.Grow(buffer[:0], int(size))
+		return buffer[:size]
+	}
+	for _, key := range keys {
+		if ctx.Err() == nil {
+			s.readItem(key, getBuffer, 0, UseNone)
+		}
+	}
 }
 
 // dropAdjacentDamage drops the unreadable items on both sides of damaged, up to the first readable ones.

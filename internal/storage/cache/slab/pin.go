@@ -2,6 +2,7 @@ package slab
 
 import (
 	"bytes"
+	"slices"
 
 	"sitefs/internal/storage/kv"
 )
@@ -47,6 +48,14 @@ func (s *Store) SetPin(name string, keys []Key) error {
 		defer s.config.Observer.OnPinChanged(name)
 	}
 	return s.config.KV.Write(&batch)
+}
+
+// ListUnpinned returns those of keys that no pin has.
+func (s *Store) ListUnpinned(keys []Key) []Key {
+	return slices.DeleteFunc(slices.Clone(keys), func(key Key) bool {
+		pinCount, _ := s.getPinCount(key) // SetPin meets the same error.
+		return pinCount > 0
+	})
 }
 
 // ListPinNames returns the names of all pins, in order.
