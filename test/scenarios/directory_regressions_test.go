@@ -102,6 +102,28 @@ func TestRaceOfADirectoryThatIsMadeAheadOfItsRemovalIsReported(t *testing.T) {
 	}
 }
 
+func TestRemadeDirectoryThatLosesItsNameToARevivedOneIsReported(t *testing.T) {
+	for _, test := range []struct{ racingScript, laterScript, expectedReports string }{
+		{"A write p/new v1", "wait 1s", "VOID_MOVE"},
+		{"A write p/new v1", "wait 20s; B crash", "VOID_MOVE"},
+		{"A write p/new v1", "B rename p q", ""},
+		{"wait 1s", "wait 1s", ""},
+	} {
+		t.Run(test.racingScript+"; "+test.laterScript, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, false)
+				racer, maker := c.gateways[0].getClient("user"), c.gateways[1].getClient("user")
+				require.NoError(t, maker.makeDirectory("p", encodeOwnedDescriptor(1)))
+				c.runScript("B write p/old v1; sync; wait 1m; B partition; wait 30s")
+				require.NoError(t, racer.setMetadata("p", vfs.MetadataChange{SecurityDescriptor: security.NewDefaultDescriptor(true).Encode()}))
+				c.runScript(test.racingScript + "; B delete-tree p")
+				require.NoError(t, maker.makeDirectory("p", encodeOwnedDescriptor(1)))
+				c.runScript("B write p/f draft; " + test.laterScript + "; wait 20s; B heal; sync; wait 30s; sync; reports => " + test.expectedReports)
+			})
+		})
+	}
+}
+
 func TestSlowProgramReadsItsOwnTemporaryFile(t *testing.T) {
 	delay := "6m"
 	if isControlCase() {

@@ -163,5 +163,7 @@ func (t *Transaction) stageOperation(operation *record.DirectoryOperation, prere
 	runtime := t.replica.config.Runtime
 	operation.OperationId, operation.Time = platform.NewID(runtime), runtime.Now().UnixNano()
 	prerequisiteIDs = append(prerequisiteIDs, getLastID(t.replica.pending.operations[operation.DirectoryId]))
-	t.stageChange(&record.Change{Kind: &record.Change_DirectoryOperation{DirectoryOperation: operation}}, prerequisiteIDs...)
+	change := &record.Change{Kind: &record.Change_DirectoryOperation{DirectoryOperation: operation}}
+	change.FollowsRemoval = operation.Kind == record.DirectoryOperation_KIND_MAKE && slices.ContainsFunc(prerequisiteIDs, t.isDirectoryRemoval)
+	t.stageChange(change, prerequisiteIDs...)
 }

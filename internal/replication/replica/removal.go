@@ -151,13 +151,20 @@ func IsBehindRemoval(queue []*record.Change) bool {
 	return len(queue) > 0 && queue[len(queue)-1].GetFile().IsBehindRemoval
 }
 
-// reportDisplacedMake reports created if change has made it ahead of the removal at its name, and it has got a conflict name.
+// isDirectoryRemoval reports whether changeID is a pending removal of a directory.
+func (v *View) isDirectoryRemoval(changeID uint64) bool {
+	return v.GetChange(changeID).GetDirectoryOperation().GetKind() == record.DirectoryOperation_KIND_REMOVE
+}
+
+// reportDisplacedMake reports created if it has got a conflict name, because the removal at its name was void or is still pending.
 func (r *Reconciliation) reportDisplacedMake(change *record.Change, created *record.Directory) {
 	operation := change.GetDirectoryOperation()
-	isRemoval := func(id uint64) bool {
-		return r.GetChange(id).GetDirectoryOperation().GetKind() == record.DirectoryOperation_KIND_REMOVE
-	}
-	if created.LastMoveId == 0 && created.Name != operation.Name && slices.ContainsFunc(change.PrerequisiteIds, isRemoval) {
+	keepsName := !slices.ContainsFunc(r.replica.pending.operations[created.Id], func(later *record.Change) bool {
+		kind := later.GetDirectoryOperation().Kind
+		return kind == record.DirectoryOperation_KIND_MOVE || kind == record.DirectoryOperation_KIND_REMOVE
+	})
+	followsRemoval := change.FollowsRemoval && keepsName || slices.ContainsFunc(change.PrerequisiteIds, r.isDirectoryRemoval)
+	if created.LastMoveId == 0 && created.Name != operation.Name && followsRemoval {
 		r.Report(&record.Report{
 			Id: created.Id, Kind: record.Report_KIND_VOID_MOVE, User: operation.User, DirectoryId: created.ParentId, Name: created.Name,
 			Detail: fmt.Sprintf("directory was made as %q, while another site changed the deleted directory of that name", operation.Name),

@@ -97,9 +97,11 @@ type Change struct {
 	//	*Change_File
 	//	*Change_DirectoryOperation
 	//	*Change_Report
-	Kind          isChange_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isChange_Kind `protobuf_oneof:"kind"`
+	// The change makes a directory at a name whose removal was pending.
+	FollowsRemoval bool `protobuf:"varint,8,opt,name=follows_removal,json=followsRemoval,proto3" json:"follows_removal,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -192,6 +194,13 @@ func (x *Change) GetReport() *Report {
 		}
 	}
 	return nil
+}
+
+func (x *Change) GetFollowsRemoval() bool {
+	if x != nil {
+		return x.FollowsRemoval
+	}
+	return false
 }
 
 type isChange_Kind interface {
@@ -580,7 +589,7 @@ var File_change_proto protoreflect.FileDescriptor
 const file_change_proto_rawDesc = "" +
 	"\n" +
 	"\fchange.proto\x12\rsitefs.record\x1a\ventry.proto\x1a\n" +
-	"feed.proto\"\xcd\x02\n" +
+	"feed.proto\"\xf6\x02\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vaccept_time\x18\x02 \x01(\x03R\n" +
@@ -589,7 +598,8 @@ const file_change_proto_rawDesc = "" +
 	"\x10prerequisite_ids\x18\x04 \x03(\x04R\x0fprerequisiteIds\x12/\n" +
 	"\x04file\x18\x05 \x01(\v2\x19.sitefs.record.FileChangeH\x00R\x04file\x12T\n" +
 	"\x13directory_operation\x18\x06 \x01(\v2!.sitefs.record.DirectoryOperationH\x00R\x12directoryOperation\x12/\n" +
-	"\x06report\x18\a \x01(\v2\x15.sitefs.record.ReportH\x00R\x06reportB\x06\n" +
+	"\x06report\x18\a \x01(\v2\x15.sitefs.record.ReportH\x00R\x06report\x12'\n" +
+	"\x0ffollows_removal\x18\b \x01(\bR\x0efollowsRemovalB\x06\n" +
 	"\x04kind\"\xb6\v\n" +
 	"\n" +
 	"FileChange\x12!\n" +

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""split-order-1: a SQLite transaction spans the start of a split, and the successor fails. A later save must not appear before the commit.
+"""split-order-1: a SQLite transaction spans the start of a split, and the successor fails. A later save of that client must not appear before the commit.
 
 --control waits 45 s more.
 """
@@ -27,12 +27,13 @@ def call_after_sync(sync_count, action):
 
 def run_test(cluster):
     primary, standby = cluster.start_pair("london")
-    bob, writer = cluster.start_single("paris").connect("bob"), sqlite_vfs.SMBVFS(primary.connect("ana"))
+    bob, ana = cluster.start_single("paris").connect("bob"), primary.connect("ana")
+    writer = sqlite_vfs.SMBVFS(ana)
     writer.execute_sql(PATH, sqlite_vfs.make_table_sql(40))
     drain_gateway(primary)
     call_after_sync(2, lambda: isolate_primary(primary))
     writer.execute_sql(PATH, "UPDATE rooms SET level = 1 WHERE id <= 10")
-    primary.connect("ana").write_file("last.txt", b"last")
+    ana.write_file("last.txt", b"last")
     require(wait_until(lambda: bob.exists(PATH + "-journal"), 60), "the successor publishes the journal")
     standby.kill()
     primary.restore_uplink()
