@@ -339,9 +339,11 @@ func (u *upload) promote(local, stored *record.Content) error {
 		return nil
 	}
 	if u.manifests[local.LocalId] == nil { // An earlier process did the put.
-		if _, _, err := u.prepare(u.runContext, local, stored, nil); err != nil {
+		manifest, err := u.config.Cache.PrepareStored(u.runContext, local, stored)
+		if err != nil {
 			return err
 		}
+		u.recordManifest(local, manifest)
 	}
 	manifest := u.manifests[local.LocalId]
 	clear(u.manifests)

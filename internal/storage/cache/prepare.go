@@ -18,6 +18,16 @@ func (c *Cache) Prepare(ctx context.Context, content, deltaBase *record.Content,
 	return c.prepare(ctx, content, deltaBase, payload, nil)
 }
 
+// PrepareStored is Prepare for content that an earlier process has put as stored. That process has checked the rewritten chunks,
+// or recorded that their check is overdue.
+func (c *Cache) PrepareStored(ctx context.Context, content, stored *record.Content) (*record.Manifest, error) {
+	manifest, _, err := c.prepare(context.WithValue(ctx, checkedContentKey{}, true), content, stored, nil, nil)
+	return manifest, err
+}
+
+// checkedContentKey marks the context of PrepareStored.
+type checkedContentKey struct{}
+
 func (c *Cache) prepare(ctx context.Context, content, deltaBase *record.Content, payload []byte, onSent sentObserver) (*record.Manifest, []byte, error) {
 	if content.GetLocation().GetIsAdopted() {
 		c.KeepAdoptedManifest(content)
@@ -100,7 +110,7 @@ func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases bas
 		finish = func(err error) error {
 			if err == nil {
 				bases.sources.startCheck(ctx, manifest)
-				if bases.rewritten != nil {
+				if bases.rewritten != nil && ctx.Value(checkedContentKey{}) == nil {
 					c.startRewrittenCheck(bases, manifest)
 				}
 			}
