@@ -1,6 +1,11 @@
-# history10-1: a save or delete removes a colleague's unread named stream, unreported
+# history10-1: a save or delete silently removed a colleague's unread named stream
 
-- **Found by:** a model tester of recorded histories. Release df049876 has it too.
-- **Showed as:** Ben rewrote `plan.dwg:notes`, and that reached Ana's office. Ana, who had only the earlier stream, overwrote, replaced or deleted the file. Ben's write was in no file, with no copy or notice. If the same requests race, it survives.
-- **Cause:** The check of a stale save judges the data, and the streams that the save writes through its handle (`protectFileStreams`). It does not judge a stream that goes away with the replaced version.
-- **Expected failure:** `streams/save_discards_unread_stream.py`.
+- **Found by:** a model tester of recorded histories. df049876 has it too.
+- **Showed as:** After an overwrite, a save by temporary file or a delete, the stream was in no file and had no notice. The same requests keep it if they race.
+- **Cause:** Only the streams that a save wrote were judged, not those that left with the replaced version.
+- **Fix:** If the replaced version is another user's write of streams, a save that drops one that its device has not read gets a listed notice, which names that user (`vfs/dropped_stream.go`).
+  So does a delete, if the device had an earlier version of the file or the stream.
+- **Why no copy:** An overwrite removes streams on any server, also for a user who opened the file long after a colleague tagged it.
+- **Cost:** That user causes one notice.
+- **Limit:** A stream has no author. So there is no notice if a save of the data or a rename has followed its write, as when a save keeps a backup, or if the same user wrote it on another device.
+- **Tests:** `TestSaveOrDeleteThatDropsAnUnreadStreamIsReported` and `streams/save_discards_unread_stream.py`, which failed without the fix, and `TestChangeThatKeepsAStreamOrHadNoEarlierVersionIsNotReported`.

@@ -1,6 +1,8 @@
-# history10-2: a colleague's write to a named stream is not retained
+# history10-2: a colleague's write of a named stream was not retained
 
-- **Found by:** a model tester of recorded histories. Release df049876 has it too.
-- **Showed as:** Ben wrote a stream of Ana's file, and Ana replaced the file. `sitefs versions` did not mark Ben's version as retained, so `gc` may delete it after 30 days. After [history10-1](history10-1.md), that version is the only copy.
-- **Cause:** `namespace.IsHandoff` compares the authors of the data, and a write of a stream carries the previous author.
-- **Expected failure:** `streams/replaced_stream_write_is_not_retained.py`.
+- **Found by:** a model tester of recorded histories. df049876 has it too.
+- **Showed as:** `versions` listed it as not retained once the author of the data had replaced the file, so `gc` would delete it after 30 days.
+- **Cause:** A handoff compared only the authors of the data, which a write of streams carries over.
+- **Fix:** Retention also counts a version whose user is not its author, unless it is a rename, if another user's change follows (`namespace.IsRetainedHandoff`). That covers stored versions too.
+- **Cost:** Such versions, among them restores by another user, are kept for 400 days. The `gc` of df049876 does not keep them.
+- **Tests:** `TestColleaguesStreamWriteIsRetained` and `streams/replaced_stream_write_is_not_retained.py`, which failed without the fix.

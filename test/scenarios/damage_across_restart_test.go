@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -105,4 +107,23 @@ func TestSaveOfAReclaimedHandleFailsIfItsLaterWritesAreDamaged(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestartThatFinishesAStoredSaveDownloadsNoPack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, true)
+		c.runScript("A write f v1*3000000; sync; wait 1s")
+		c.storeWithoutOutcome("write f v2*3000000")
+		c.runScript("A kill")
+		var packReadCount atomic.Int64
+		c.gateways[0].restartWithRefusals(func(key string, isPut bool) error {
+			if !isPut && strings.Contains(key, record.PackPrefix) {
+				packReadCount.Add(1)
+			}
+			return nil
+		})
+		c.healSequencerAndWriter()
+		c.runScript("wait 1m; A read f => v2*3000000")
+		require.Zero(t, packReadCount.Load())
+	})
 }

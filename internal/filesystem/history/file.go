@@ -78,7 +78,7 @@ func AddPendingVersions(stored []FileVersion, queue []*record.Change) []FileVers
 		if _, isListed := indexes[file.Version.SaveId]; isListed || file.IsMetadataOnly {
 			continue
 		}
-		if index, isListed := indexes[file.BaseSaveId]; isListed && namespace.IsHandoff(versions[index].Version.Version, file.Version) {
+		if index, isListed := indexes[file.BaseSaveId]; isListed && namespace.IsRetainedHandoff(versions[index].Version.Version, file.Version) {
 			versions[index].IsRetained = true
 		}
 		if index, isListed := indexes[file.Version.PossiblyOverwrittenSaveId]; isListed {

@@ -71,7 +71,7 @@ func continuesRun(older, newer StoredEntry, cutoff time.Time) bool {
 		return false
 	}
 	for _, version := range retention.ListVersions(newer.Header) {
-		retainsPrevious := namespace.IsHandoff(previous, version) || version.PossiblyOverwrittenSaveId != 0
+		retainsPrevious := namespace.IsRetainedHandoff(previous, version) || version.PossiblyOverwrittenSaveId != 0
 		isArrival := version.MovedFrom != nil && !proto.Equal(version.MovedFrom, previous.MovedFrom)
 		isFence := version.SaveId == previous.SaveId
 		if retainsPrevious || isArrival || isFence || version.IsTombstone || endsFile(previous, version) {

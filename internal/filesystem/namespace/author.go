@@ -69,6 +69,13 @@ func IsHandoff(replaced, successor *record.Version) bool {
 	return !isReplacedByAuthor || !IsSameAuthor(author, GetAuthor(successor))
 }
 
+// IsRetainedHandoff is IsHandoff, and also true if replaced has a colleague's named streams on its author's data, and
+// successor is another user's than that colleague's.
+func IsRetainedHandoff(replaced, successor *record.Version) bool {
+	isStreamWrite := IsLive(replaced) && replaced.MovedFrom == nil && replaced.User != GetAuthor(replaced).User
+	return IsHandoff(replaced, successor) || isStreamWrite && successor != nil && successor.SaveId != replaced.SaveId && successor.User != replaced.User
+}
+
 // GetDataID identifies the save that wrote the data of version. A write of named streams does not change it.
 func GetDataID(version *record.Version) uint64 {
 	return cmp.Or(version.GetDataId(), version.GetSaveId())

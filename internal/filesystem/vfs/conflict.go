@@ -40,6 +40,9 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	if err == nil {
 		markedSaveID, err = t.protectRemoved(save)
 	}
+	if err == nil && markedSaveID == 0 {
+		markedSaveID, err = t.reportDroppedStreams(save)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -303,6 +306,11 @@ func (t *transaction) protectFromDelete(client Client, key namespace.Key, shown 
 		}
 		defer t.AwaitStagedCopy(key)
 		return t.applyDecision(decision, saved)
+	}
+	if decision.Verdict == conflict.VerdictCurrent {
+		if err := t.reportDeletedStreams(client, key, shown.Version); err != nil {
+			return err
+		}
 	}
 	temporaryKey, hasTemporary := t.volume.findTemporaryFile(client, key.DirectoryID)
 	isSaveStep := hasTemporary && temporaryKey != key

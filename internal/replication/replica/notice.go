@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -39,6 +40,22 @@ func (t *Transaction) AddInterruptedSaveNotice(user string, directoryID uint64, 
 	report := newNotice(user, directoryID, replaced)
 	report.Detail = "this save may be incomplete, because its handle was lost; it replaced " + describeReplaced(replaced) + ", which `sitefs versions` lists"
 	t.Report(report)
+}
+
+// AddStreamNotice reports to every site that user has removed an unread named stream with replaced, a version in directoryID.
+func (t *Transaction) AddStreamNotice(user string, directoryID uint64, replaced *record.Version) {
+	report := newNotice(user, directoryID, replaced)
+	report.Detail = fmt.Sprintf("this change, from a computer that had not read it, removed a named stream (such as a tag or comment) of the version that %q saved at %q at %s, which `sitefs versions` lists",
+		replaced.User, replaced.Site, time.Unix(0, replaced.SaveTime).UTC().Format(time.RFC3339))
+	t.Report(report)
+}
+
+// HasStagedCopyOrNotice reports whether the transaction has made a conflict copy, or a listed notice for replaced.
+func (t *Transaction) HasStagedCopyOrNotice(replaced *record.Version) bool {
+	return slices.ContainsFunc(t.changes, func(change *record.Change) bool {
+		report := change.GetReport()
+		return change.GetFile().GetIsConflictCopy() || report.GetKind() == record.Report_KIND_POSSIBLY_OVERWRITTEN && report.Id == replaced.SaveId
+	})
 }
 
 // AddTreeNotice is AddNotice for replaced and all further files that user has discarded unread with one directory.

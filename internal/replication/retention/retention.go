@@ -110,7 +110,7 @@ func FindRetained(objects []Object, policy Policy) map[uint64]Handoff {
 			if successor.IsTombstone && successor != object.Head() {
 				continue // The next version has FollowsHandoff in its place.
 			}
-			if namespace.IsHandoff(replaced, successor) {
+			if namespace.IsRetainedHandoff(replaced, successor) {
 				retain(replaced.SaveId, repeatsParent && replaced.DataId == 0) // Nobody has built on an edit that lost.
 			}
 			if successor.PossiblyOverwrittenSaveId != 0 {

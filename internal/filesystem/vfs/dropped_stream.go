@@ -1,0 +1,79 @@
+package vfs
+
+import (
+	"slices"
+
+	"sitefs/internal/filesystem/merge"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/storage/record"
+)
+
+// An overwrite, a save by temporary file and a delete remove the named streams of a file without opening them.
+//
+// Invariant: if the last save of the file was another user's write of named streams, a save that drops a stream which its
+// device has not read gets a copy or a notice. So does a delete from a device that had an earlier version.
+
+// endsWithColleagueStreamWrite reports whether a user other than that of client has saved version, which may be nil, without changing its data.
+func endsWithColleagueStreamWrite(version *record.Version, client Client) bool {
+	return namespace.IsLive(version) && version.DataId != 0 && len(version.Streams) > 0 && version.User != client.User && !namespace.IsDisposable(version.Name, version)
+}
+
+// findUnreadStreams examines the user's streams of replaced that isKept rejects. hasEarlier means that client had other bytes of an unread one.
+func (t *transaction) findUnreadStreams(client Client, replaced *record.Version, isKept func(*record.Stream) bool) (hasUnread, hasEarlier bool, err error) {
+	for _, stream := range replaced.Streams {
+		use := streamUse{client, merge.GetDocumentID(replaced.Metadata), stream.Name}
+		if stream.Size == 0 || use.isMetadata() || isKept(stream) {
+			continue
+		}
+		loaded, err := getRecord[record.StreamLoadRecord](t.View, use.makeKey())
+		if err != nil {
+			return false, false, err
+		}
+		if loaded == nil || loaded.ContentId != stream.WriteId {
+			hasUnread, hasEarlier = true, hasEarlier || loaded != nil
+		}
+	}
+	return hasUnread, hasEarlier, nil
+}
+
+// reportDroppedStreams precedes the write of save. It returns the save ID of the version that it has reported, or 0.
+func (t *transaction) reportDroppedStreams(save overwrite) (reportedSaveID uint64, err error) {
+	replaced := save.shown.Version
+	if replaced.GetIsRenamed() && replaced.User == save.client.User && t.isInTemporaryLocation(replaced.MovedTo) { // The save deletes it there.
+		replaced = replaced.Replaced
+	}
+	if !endsWithColleagueStreamWrite(replaced, save.client) || t.HasStagedCopyOrNotice(replaced) {
+		return 0, nil
+	}
+	hasUnread, _, err := t.findUnreadStreams(save.client, replaced, func(stream *record.Stream) bool {
+		saved, _ := locateStream(save.incoming, stream.Name)
+		isJudged := func(write *record.StreamWrite) bool { return isSameName(write.Name, stream.Name) }
+		return saved != nil && (saved.WriteId == stream.WriteId || slices.ContainsFunc(save.draft.GetStreamWrites(), isJudged))
+	})
+	if !hasUnread {
+		return 0, err
+	}
+	t.AddStreamNotice(save.client.User, t.ResolveDirectoryID(save.key.DirectoryID), replaced)
+	return replaced.SaveId, nil
+}
+
+func (t *transaction) isInTemporaryLocation(name *record.FileName) bool {
+	return name != nil && savestep.IsTemporaryLocation(t, namespace.NewKey(t.ResolveDirectoryID(name.DirectoryId), name.Name))
+}
+
+// reportDeletedStreams precedes the delete of deleted, the version at key.
+func (t *transaction) reportDeletedStreams(client Client, key namespace.Key, deleted *record.Version) error {
+	if !endsWithColleagueStreamWrite(deleted, client) || t.HasStagedCopyOrNotice(deleted) {
+		return nil
+	}
+	hasUnread, hasEarlier, err := t.findUnreadStreams(client, deleted, func(*record.Stream) bool { return false })
+	if !hasUnread {
+		return err
+	}
+	own, err := t.volume.getOwnRecord(t.View, key, client)
+	if hasEarlier || own != nil && own.SaveId != deleted.SaveId {
+		t.AddStreamNotice(client.User, key.DirectoryID, deleted)
+	}
+	return err
+}
