@@ -2,6 +2,7 @@ package kv
 
 import (
 	"errors"
+	"hash/crc32"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -160,7 +161,7 @@ func (g guardedFS) openGuarded(open func() (vfs.File, error)) (file vfs.File, er
 	if err != nil {
 		return nil, err
 	}
-	return guardedFile{file, g.guard}, nil
+	return &guardedFile{File: file, guard: g.guard}, nil
 }
 
 func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -178,18 +179,55 @@ func (g guardedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWrite
 	return g.openGuarded(func() (vfs.File, error) { return g.FS.ReuseForWrite(oldName, newName, category) })
 }
 
+// guardedFile is written sequentially from offset 0.
 type guardedFile struct {
 	vfs.File
 	guard *SpaceGuard
+
+	// mu guards the description of the bytes that were written since the last successful sync.
+	mu                         sync.Mutex
+	syncedBytes, unsyncedBytes int64
+	unsyncedChecksum           uint32
 }
 
-func (f guardedFile) Write(data []byte) (count int, err error) {
+func (f *guardedFile) Write(data []byte) (count int, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	err = f.guard.retryWhileFull(func() error {
 		writtenCount, err := f.File.Write(data[count:])
 		count += writtenCount
 		return err
 	})
+	f.unsyncedBytes += int64(count)
+	f.unsyncedChecksum = crc32.Update(f.unsyncedChecksum, crc32.IEEETable, data[:count])
 	return count, err
+}
+
+func (f *guardedFile) Sync() error     { return f.syncWhileFull(f.File.Sync) }
+func (f *guardedFile) SyncData() error { return f.syncWhileFull(f.File.SyncData) }
+
+// syncWhileFull repeats syncFile until the disk has space. After a failed sync the pages count as clean and may be dropped, so
+// each repetition first writes the unsynced bytes again. It fails if they cannot be read back intact.
+func (f *guardedFile) syncWhileFull(syncFile func() error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	err := syncFile()
+	if errors.Is(err, syscall.ENOSPC) {
+		data := make([]byte, f.unsyncedBytes)
+		if _, readErr := f.ReadAt(data, f.syncedBytes); readErr != nil || crc32.ChecksumIEEE(data) != f.unsyncedChecksum {
+			return err
+		}
+		err = f.guard.retryWhileFull(func() error {
+			if _, err := f.WriteAt(data, f.syncedBytes); err != nil {
+				return err
+			}
+			return syncFile()
+		})
+	}
+	if err == nil {
+		f.syncedBytes, f.unsyncedBytes, f.unsyncedChecksum = f.syncedBytes+f.unsyncedBytes, 0, 0
+	}
+	return err
 }
 
 type tableFile struct{ vfs.File }
