@@ -1,6 +1,8 @@
-# history10-3: a file that is deleted in an archived directory appears as a conflict copy in its successor
+# history10-3: a deleted file appeared as a conflict copy in an unrelated directory
 
-- **Found by:** a model tester of recorded histories. Release df049876 does not have it.
-- **Showed as:** One user renamed `current` to `2026`, made a new `current`, and moved `drafts` into `2026`. A file that she deleted in `2026/drafts`, and the previous version of one that she saved as Word does, appeared as conflict copies in `current`.
-- **Cause:** `protectReplacedMember` takes each such delete for a step of a package's save. `hasUsedAsMember` then discounts her records, because `drafts` was moved, although it was moved after the rename and never had a path beneath `current`.
-- **Expected failure:** `directories/delete_in_archived_directory_makes_copy.py`.
+- **Found by:** a model tester of recorded histories. df049876 does not have it.
+- **Showed as:** After `mv current 2026; mkdir current; mv drafts 2026/drafts`, a delete or a Word save in `2026/drafts` made a copy in `current`.
+- **Cause:** Every directory beneath a replaced one counted as its member, also one that was moved there after the rename.
+- **Fix:** A directory that the same user has moved in from outside, at this site and after the rename, is no member, and its deletes get the ordinary verdict (`hasJoinedAfterMove`). No cost was measured.
+- **Limit:** A move by another user or site, or from a directory that has been moved or removed since, still counts.
+- **Tests:** `moved_directories.txt` and `directories/delete_in_archived_directory_makes_copy.py`, which failed without the fix.

@@ -1,6 +1,8 @@
-# history10-4: deleting a file that was read makes a copy after its directory took another's name
+# history10-4: the delete of a file that the device had read made a conflict copy
 
-- **Found by:** a model tester of recorded histories. Release df049876 has it too.
-- **Showed as:** Ben read `old/plan.dwg` and `new/plan.dwg`, removed `old`, renamed `new` to `old` and deleted its file. A conflict copy appeared, so the directory's removal failed with `DIRECTORY_NOT_EMPTY`. It needs files that came from another office in the last 30 s.
-- **Cause:** Not traced. The delete is judged as one of unread content, probably by the load record of the earlier file at that path.
-- **Expected failure:** `directories/delete_after_directory_takes_name_makes_copy.py`.
+- **Found by:** a model tester of recorded histories. df049876 has it too.
+- **Showed as:** Within 30 s of their arrival, a user read `old/f` and `new/f`, replaced `old` by `new`, and deleted `old/f`. A copy appeared, and `rmdir` failed.
+- **Cause:** The record of the file that had the path outranks one from another path, so the version counted as unread.
+- **Fix:** For a delete, the device's record of that very version counts as a read. No cost was measured.
+- **Limit:** The delete is listed, as it is after those 30 s, since it may begin a stale save of the path's earlier file.
+- **Tests:** `moved_directories.txt` and `directories/delete_after_directory_takes_name_makes_copy.py`, which failed without the fix.

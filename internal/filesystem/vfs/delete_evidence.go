@@ -45,6 +45,9 @@ func (t *transaction) describeDelete(client Client, key namespace.Key, shown rep
 	wasScanned := !evidence.Delete.IsConflictCopy && found.Record.GetScannedDataId() == namespace.GetDataID(version)
 	evidence.Record, evidence.Delete.WasRead = found.state, found.state.HasVersion() || isWrittenBy(version, client) || wasScanned
 	evidence.WasScanned = wasScanned
+	if own != nil && !own.IsPossibleLoad && v.namesVersion(own, version) { // found may be of the file that had this path before.
+		evidence.Delete.WasRead = true
+	}
 	// For any other file, the last fact can spare nothing, and costs lookups for each file of a tree.
 	if !evidence.ArrivedRecently && found.state != conflict.RecordOther {
 		return evidence, nil, err

@@ -168,11 +168,37 @@ func (t *transaction) protectReplacedMember(client Client, key namespace.Key, sh
 	if own, err := v.getOwnRecord(t.View, key, client); err != nil || own.GetReplacedAt() != nil { // judgeFormerFile has deferred its verdict.
 		return false, err
 	}
+	if hasJoined, err := t.hasJoinedAfterMove(client, key.DirectoryID, found, change); hasJoined || err != nil {
+		return false, err
+	}
 	if isSingleFile, err := t.deletesSingleFile(client, key, shown, found, change); isSingleFile || err != nil {
 		return false, err
 	}
 	isKept := v.getAge(change.MoveTime) > maxReplacementDelay && !shown.ArrivedRecently
 	return true, t.judgeMember(replacedMember{client: client, key: key, shown: shown, successor: found, mayBeDeliberate: isKept, isComplete: change.IsSwapped})
+}
+
+// hasJoinedAfterMove reports whether the user of client has moved directoryID, or an ancestor, into the tree that found has replaced
+// after change, the rename of that tree. Its files then never had the replaced path.
+func (t *transaction) hasJoinedAfterMove(client Client, directoryID uint64, found *successor, change *record.DirectoryChange) (bool, error) {
+	for id, depth := directoryID, 1; depth < len(found.names); depth++ {
+		directory, err := t.GetRemovedDirectory(id)
+		move, moveErr := getDirectoryChange(t.View, id)
+		if err = errors.Join(err, moveErr); err != nil {
+			return false, err
+		}
+		if move.GetMoveTime() > change.MoveTime && move.Client.GetUser() == client.User && directory.Site == t.volume.config.Replica.Site() {
+			// The former parent may have left the tree since, or may be removed.
+			source, err := t.GetDirectory(t.ResolveDirectoryID(move.FormerParentId))
+			sourceMove, moveErr := getDirectoryChange(t.View, source.GetId())
+			wasInTree, ancestorErr := t.HasAncestor(source.GetId(), func(id uint64) bool { return id == found.formerRootID })
+			if err = errors.Join(err, moveErr, ancestorErr); err != nil || source != nil && !wasInTree && sourceMove.GetMoveTime() < change.MoveTime {
+				return err == nil, err
+			}
+		}
+		id = directory.ParentId
+	}
+	return false, nil
 }
 
 // deletesSingleFile reports whether client, by deleting shown at key, resolves a conflict or saves a file in a directory that
