@@ -6,6 +6,6 @@
 - **Fix:** If the replaced version is another user's write of streams, a save that drops one that its device has not read gets a listed notice, which names that user (`vfs/dropped_stream.go`).
   So does a delete, if the device had an earlier version of the file or the stream.
 - **Why no copy:** An overwrite removes streams on any server, also for a user who opened the file long after a colleague tagged it.
-- **Cost:** That user causes one notice.
+- **Cost:** That user causes one notice. The version is retained for 400 days. It is not marked as possibly overwritten, which "another office's tag is no new version" in `evidence.txt` forbids.
 - **Limit:** A stream has no author. So there is no notice if a save of the data or a rename has followed its write, as when a save keeps a backup, or if the same user wrote it on another device.
 - **Tests:** `TestSaveOrDeleteThatDropsAnUnreadStreamIsReported` and `streams/save_discards_unread_stream.py`, which failed without the fix, and `TestChangeThatKeepsAStreamOrHadNoEarlierVersionIsNotReported`.

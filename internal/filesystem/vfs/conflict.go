@@ -40,8 +40,8 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	if err == nil {
 		markedSaveID, err = t.protectRemoved(save)
 	}
-	if err == nil && markedSaveID == 0 {
-		markedSaveID, err = t.reportDroppedStreams(save)
+	if err == nil {
+		err = t.reportDroppedStreams(save)
 	}
 	if err != nil {
 		return nil, err

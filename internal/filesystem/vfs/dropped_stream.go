@@ -37,25 +37,24 @@ func (t *transaction) findUnreadStreams(client Client, replaced *record.Version,
 	return hasUnread, hasEarlier, nil
 }
 
-// reportDroppedStreams precedes the write of save. It returns the save ID of the version that it has reported, or 0.
-func (t *transaction) reportDroppedStreams(save overwrite) (reportedSaveID uint64, err error) {
+// reportDroppedStreams precedes the write of save.
+func (t *transaction) reportDroppedStreams(save overwrite) error {
 	replaced := save.shown.Version
 	if replaced.GetIsRenamed() && replaced.User == save.client.User && t.isInTemporaryLocation(replaced.MovedTo) { // The save deletes it there.
 		replaced = replaced.Replaced
 	}
 	if !endsWithColleagueStreamWrite(replaced, save.client) || t.HasStagedCopyOrNotice(replaced) {
-		return 0, nil
+		return nil
 	}
 	hasUnread, _, err := t.findUnreadStreams(save.client, replaced, func(stream *record.Stream) bool {
 		saved, _ := locateStream(save.incoming, stream.Name)
 		isJudged := func(write *record.StreamWrite) bool { return isSameName(write.Name, stream.Name) }
 		return saved != nil && (saved.WriteId == stream.WriteId || slices.ContainsFunc(save.draft.GetStreamWrites(), isJudged))
 	})
-	if !hasUnread {
-		return 0, err
+	if hasUnread {
+		t.AddStreamNotice(save.client.User, t.ResolveDirectoryID(save.key.DirectoryID), replaced)
 	}
-	t.AddStreamNotice(save.client.User, t.ResolveDirectoryID(save.key.DirectoryID), replaced)
-	return replaced.SaveId, nil
+	return err
 }
 
 func (t *transaction) isInTemporaryLocation(name *record.FileName) bool {
