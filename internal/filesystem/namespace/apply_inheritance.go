@@ -45,8 +45,15 @@ func (a applier) restrictRevivedFile(key Key, version *record.Version, metadata 
 		isOfDocument := slices.Contains(merge.ListLineageIDs(version.Metadata), merge.GetDocumentID(GetLastLive(stored).GetMetadata()))
 		isDeleted := stored.GetIsTombstone() && !stored.IsRenamed && isOfDocument
 		if hasLeftName := stored.GetIsTombstone() == isOfDocument; isDeleted || isUnseen && hasLeftName {
-			parent := merge.FindInheritedAccess(name.DirectoryID, a.GetDirectory)
-			metadata, isRevived = merge.InheritMissedRevocations(metadata, parent, stored.SaveTime, false), true
+			isRevived = true
+			for id := name.DirectoryID; ; {
+				metadata = merge.InheritMissedRevocations(metadata, merge.FindInheritedAccess(id, a.GetDirectory), stored.SaveTime, false)
+				directory := a.GetDirectory(id)
+				if !directory.GetIsRemoved() || merge.IsProtected(directory.Metadata.GetSecurityDescriptor()) {
+					break
+				}
+				id = directory.ParentId // A removed directory has missed the revocations too.
+			}
 		}
 	}
 	return metadata, isRevived

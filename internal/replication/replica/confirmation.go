@@ -14,7 +14,7 @@ func (t *Transaction) ConfirmFile(key namespace.Key, actor *record.Author) error
 	}
 	shown := node.Version
 	confirmation, err := t.SaveEdit(key.DirectoryID, &record.Version{
-		Name: shown.Name, User: actor.User, Author: namespace.CarryAuthor(shown, actor.User), DataId: namespace.GetDataID(shown), LineId: shown.LineId,
+		Name: shown.Name, User: actor.User, Author: t.carryAuthor(shown, actor.User), DataId: namespace.GetDataID(shown), LineId: shown.LineId,
 		Metadata: shown.Metadata, Content: shown.Content, Streams: shown.Streams,
 	}, nil, actor)
 	confirmation.IsConfirmation = true

@@ -78,6 +78,14 @@ func (v *View) NewAuthor(user string, clientGUID [16]byte) *record.Author {
 	return namespace.NewAuthor(user, clientGUID, v.replica.config.Site)
 }
 
+// carryAuthor is namespace.CarryAuthor from format version 5 on. An earlier release encodes Author.save_time in other index rows.
+func (v *View) carryAuthor(version *record.Version, user string) *record.Author {
+	if v.FormatVersion() < namespace.FormatVersion5 {
+		return namespace.GetAuthor(version)
+	}
+	return namespace.CarryAuthor(version, user)
+}
+
 // DeleteFile puts a tombstone at key.
 func (t *Transaction) DeleteFile(key namespace.Key, actor *record.Author) error {
 	node, err := t.lookupFile(key)
@@ -109,7 +117,7 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name 
 		return t.stageMetadata(source, node.Version, name, node.Version.Metadata)
 	}
 	version := t.newRenamedVersion(source, node, destination)
-	version.Name, version.User, version.Author = name, actor.User, namespace.CarryAuthor(node.Version, actor.User)
+	version.Name, version.User, version.Author = name, actor.User, t.carryAuthor(node.Version, actor.User)
 	file := &record.FileChange{DirectoryId: destination.DirectoryID, ClientId: getClientID(actor), Version: version}
 	previous := node.Version.Metadata
 	original, err := t.findSavedOriginal(source, destination, node.Version.SaveTime)

@@ -18,6 +18,7 @@ import (
 func (r *Reconciliation) Retire(changes ...*record.Change) {
 	var coveredIDs []uint64
 	for _, change := range slices.Backward(changes) {
+		r.restrictSurvivingFile(change)
 		file := change.GetFile()
 		if !file.GetIsMetadataOnly() || slices.Contains(coveredIDs, file.Version.Metadata.GetFileId()) {
 			continue

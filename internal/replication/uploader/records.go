@@ -1,6 +1,7 @@
 package uploader
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -103,7 +104,7 @@ func (u *upload) awaitSwap(r *replica.Reconciliation, change *record.Change) boo
 // planWaitingRemoval keeps change, if it removes a directory, from waiting long for the history of its files.
 func (u *upload) planWaitingRemoval(r *replica.Reconciliation, change *record.Change) error {
 	if err := r.RetireVoidRemoval(change); err != nil || !r.IsEmpty() || change.GetDirectoryOperation().GetKind() != record.DirectoryOperation_KIND_REMOVE {
-		return err
+		return cmp.Or(err, r.RestrictSurvivingDirectories())
 	}
 	now := u.config.Runtime.Now()
 	isDue := now.Sub(u.scheduler.recordBlocked(change, now, false)) >= removalTimeout
@@ -175,6 +176,7 @@ func (u *upload) completeRecords(changes []*record.Change) error {
 				isApplied, err = r.CompleteMake(change)
 			} else {
 				r.Retire(change)
+				err = r.RestrictSurvivingDirectories()
 			}
 			return err
 		})

@@ -124,7 +124,7 @@ func (r *userRequest) selectReadable(lists *conflictLists, isSelected func(api.C
 func (r *userRequest) newConflictRow(item api.Conflict) conflictRow {
 	original := conflictSide{Keep: api.KeepOriginal, Path: item.Path, IsAbsent: !item.HasOriginal()}
 	if version := item.Original; version != nil {
-		original.VersionID, original.User, original.Site, original.Time, original.Size = version.ID, version.Author, version.AuthorSite, version.Time, version.Size
+		original.VersionID, original.User, original.Site, original.Time, original.Size = version.ID, version.Author, version.AuthorSite, version.AuthorTime, version.Size
 	}
 	copied := conflictSide{Keep: api.KeepCopy, Path: item.CopyPath, VersionID: item.CopyVersionID, User: item.User, Site: item.Site, Time: item.Time, Size: item.Size}
 	original.IsOwn, copied.IsOwn = r.isUser(original.User), r.isUser(copied.User)
@@ -286,17 +286,18 @@ func (r *userRequest) resolveConflicts() error {
 		return err
 	}
 	var result outcome
-	isApplied := map[string]bool{}
+	isApplied, resolvedCount := map[string]bool{}, 0
 	for _, item := range resolutions {
 		if item.Problem == "" {
 			isApplied[item.Keep] = true
+			resolvedCount++
 		} else if item.ID != "" {
 			result.Problems = append(result.Problems, fmt.Sprintf("%s is unchanged. %s", r.getName(item.Path), item.Problem))
-		} else {
+		} else if !slices.Contains(result.Problems, item.Problem) {
 			result.Problems = append(result.Problems, item.Problem)
 		}
 	}
-	if resolvedCount := len(resolutions) - len(result.Problems); resolvedCount > 0 {
+	if resolvedCount > 0 {
 		result.Message = fmt.Sprintf("Resolved %s.", display.FormatCount(resolvedCount, "conflict"))
 	}
 	if isApplied[api.KeepOriginal] {
@@ -305,6 +306,5 @@ func (r *userRequest) resolveConflicts() error {
 	if isApplied[api.KeepCopy] {
 		result.Message += " A version that was replaced is in its file's history."
 	}
-	result.Problems = slices.Compact(result.Problems)
 	return r.finishAction(result)
 }

@@ -23,7 +23,8 @@ func NewVersion(version *record.Version) *Version {
 	author := namespace.GetAuthor(version)
 	return &Version{
 		ID: FormatID(version.SaveId), Time: time.Unix(0, namespace.GetAcceptTime(version)), User: version.User, Site: version.Site,
-		Author: author.User, AuthorSite: author.Site, Size: namespace.DataSize(version), IsDeleted: version.IsTombstone,
+		Author: author.User, AuthorSite: author.Site, AuthorTime: time.Unix(0, namespace.GetAuthorTime(version)),
+		Size: namespace.DataSize(version), IsDeleted: version.IsTombstone,
 	}
 }
 

@@ -154,6 +154,8 @@ type Version struct {
 	// tagged the file, or resolved its conflict.
 	Author     string `json:"author"`
 	AuthorSite string `json:"author_site"`
+	// AuthorTime is when Author saved the content.
+	AuthorTime time.Time `json:"-"`
 	// RenamedTo is set with IsDeleted if the file has moved to that path.
 	RenamedTo string `json:"renamed_to,omitempty"`
 	// IsPending means that the version exists only on the answering gateway.
