@@ -2,5 +2,5 @@
 
 - **Found by:** a model tester of the operator's tools.
 - **Cause:** equal lines were merged, and a line has no directory.
-- **Fix:** only the lines that name no file are merged.
+- **Fix:** each refused choice has its own line.
 - **Test:** `portal/bulk_result_merges_files_of_one_name.py`, which failed before.

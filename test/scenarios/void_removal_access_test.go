@@ -69,3 +69,32 @@ func TestFileThatOutlivesADeleteGetsItsDirectoryRevocation(t *testing.T) {
 		}
 	}
 }
+
+func TestRevocationAfterADeleteAffectsNoOtherFile(t *testing.T) {
+	for script, expectation := range map[string]string{
+		"A delete-tree p/d; B delete p/d/f":      "A exists p/d => false; C exists p/d => false",
+		"A delete-tree p/d; B delete-tree p/d":   "A exists p/d => false; C exists p/d => false",
+		"A rename p/d/f p/d/g; A write p/d/f v2": "C grantees p/d/g => 1,2,3",
+		"A write p/d/f.tmp v2; A grant p/d/f.tmp 1,2,3; A rename p/d/f p/d/g; A rename p/d/f.tmp p/d/f; A delete p/d/g": "C grantees p/d/f => 1,2,3",
+	} {
+		t.Run(script, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, true)
+				setGrants := func(name string, userNumbers ...uint32) {
+					change := vfs.MetadataChange{SecurityDescriptor: encodeInheritedGrants(name != "p/d/f", userNumbers...)}
+					require.NoError(t, c.gateways[0].getClient("user").setMetadata(name, change))
+				}
+				c.runScript("A mkdir p; A mkdir p/d; A write p/d/f v1")
+				for _, name := range []string{"p", "p/d", "p/d/f"} {
+					setGrants(name, 1, 2, 3)
+				}
+				c.runScript("sync; B read p/d/f => v1; wait 2m; A partition; " + script + "; wait 20s")
+				setGrants("p", 1, 2)
+				if _, err := c.gateways[0].site.Volume.Stat(c.gateways[0].getClient("user").identity, "p/d"); err == nil {
+					setGrants("p/d", 1, 2)
+				}
+				c.runScript("A heal; sync; wait 20s; sync; " + expectation + "; reports =>")
+			})
+		})
+	}
+}

@@ -286,18 +286,17 @@ func (r *userRequest) resolveConflicts() error {
 		return err
 	}
 	var result outcome
-	isApplied, resolvedCount := map[string]bool{}, 0
+	isApplied := map[string]bool{}
 	for _, item := range resolutions {
 		if item.Problem == "" {
 			isApplied[item.Keep] = true
-			resolvedCount++
 		} else if item.ID != "" {
 			result.Problems = append(result.Problems, fmt.Sprintf("%s is unchanged. %s", r.getName(item.Path), item.Problem))
-		} else if !slices.Contains(result.Problems, item.Problem) {
+		} else {
 			result.Problems = append(result.Problems, item.Problem)
 		}
 	}
-	if resolvedCount > 0 {
+	if resolvedCount := len(resolutions) - len(result.Problems); resolvedCount > 0 {
 		result.Message = fmt.Sprintf("Resolved %s.", display.FormatCount(resolvedCount, "conflict"))
 	}
 	if isApplied[api.KeepOriginal] {
