@@ -10,3 +10,4 @@
   `migration/migration_exposes_target_of_link.py` now passes, and `migration/wide_link_exposes_closed_target.py` fails at df049876.
 - **Expected failure for what is open:** `migration/remote_run_exposes_target_of_wide_link.py`.
 - **Expected failure for what is open:** `migration/valid_users_is_not_applied.py`.
+- **Applying `valid users`** was only reasoned about. It would limit the copies as a closed directory does, and memberships are unknown, so `valid users = @staff` would drop the entry of every other group from every file.

@@ -8,3 +8,4 @@
 - **Test:** `administration/retired_site_stores_saves_as_outage_ends.py`, which failed before.
 - **What remains:** it serves its cache while it is cut off, as the brief demands of any gateway. A directory change of the first 10 s of the outage is already queued, and is still sent.
 - **Expected failure for what remains:** `administration/retired_site_sends_directory_change.py`. A directory that was made as the outage began reached another office after the retirement.
+- **Holding that queue** was only reasoned about. The gateway's last status follows it in the same numbered sequence, and the apply function cannot drop a change that its gateway would then count as stored.

@@ -108,6 +108,8 @@ type Exporter struct {
 	startTime int64
 	// unstoredSubjects has a key for each call of reportUnstored.
 	unstoredSubjects sync.Map
+	// listingMu serializes markUnrecordedFiles.
+	listingMu sync.Mutex
 
 	config Config
 	start  stored.Node
@@ -162,7 +164,7 @@ func (e *Exporter) reportProblem(ctx context.Context, subject string, err error)
 // Run exports. An error ends it early; a path that cannot be exported is a finding.
 func (e *Exporter) Run(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, e.config.State.Sync()) }()
-	if err := e.markUnrecordedFiles(ctx); err != nil {
+	if err := e.markUnrecordedFilesOfFirstRun(ctx); err != nil {
 		return err
 	}
 	startTime := time.Now().UnixNano()

@@ -104,6 +104,11 @@ func (e *Exporter) exportFile(ctx context.Context, file plainFile) error {
 			return err
 		})
 	default:
+		if exported == nil { // An earlier state may be lost.
+			if err := e.markUnrecordedFiles(ctx); err != nil {
+				return err
+			}
+		}
 		if err := e.setRecord(unrecordedPrefix+file.path, nil); err != nil { // It is adopted or reported now.
 			return err
 		}

@@ -142,7 +142,7 @@ func (e *Exporter) removeObsolete(ctx context.Context) error {
 		path, exported := string(key), &record.ExportedPath{}
 		removeDirectories(func(directory string) bool { return path >= string(kv.PrefixEnd([]byte(directory+"/"))) })
 		switch err = errors.Join(err, ctx.Err(), record.Decode(value, exported)); {
-		case err != nil || exported.PassId == e.passID || path == positionKey:
+		case err != nil || exported.PassId == e.passID || path == positionKey || path == listedKey:
 		case strings.HasPrefix(path, unrecordedPrefix):
 			if deletes {
 				err = e.reportUnrecordedFile(ctx, path)

@@ -13,13 +13,28 @@ import (
 	"sitefs/internal/tools/stored"
 )
 
-// unrecordedPrefix precedes, in Config.State, the path of a file that the destination had before the first run with that
-// state. An export whose state is lost may have written it. No path or sidecar has that prefix.
-const unrecordedPrefix = "::unrecorded/"
+// No path or sidecar has these keys of Config.State.
+const (
+	// unrecordedPrefix precedes the path of a file that had no record when the destination was listed. An export whose state is
+	// lost may have written it.
+	unrecordedPrefix = "::unrecorded/"
+	// listedKey exists once that listing is complete.
+	listedKey = "::listed"
+)
 
-// markUnrecordedFiles lists the destination unless an earlier run with Config.State has. It must precede advancePosition.
+// markUnrecordedFilesOfFirstRun calls markUnrecordedFiles if the first run with Config.State deletes. It must precede advancePosition.
+func (e *Exporter) markUnrecordedFilesOfFirstRun(ctx context.Context) error {
+	if position, err := e.getRecord(positionKey); position != nil || err != nil || !e.config.Deletes {
+		return err
+	}
+	return e.markUnrecordedFiles(ctx)
+}
+
+// markUnrecordedFiles lists the destination, unless a run with Config.State has done so. It is safe for concurrent use.
 func (e *Exporter) markUnrecordedFiles(ctx context.Context) error {
-	if position, err := e.getRecord(positionKey); position != nil || err != nil {
+	e.listingMu.Lock()
+	defer e.listingMu.Unlock()
+	if listed, err := e.getRecord(listedKey); listed != nil || err != nil {
 		return err
 	}
 	err := e.config.Destination.VisitFiles(ctx, func(filePath string) error {
@@ -29,9 +44,9 @@ func (e *Exporter) markUnrecordedFiles(ctx context.Context) error {
 		return e.setRecord(unrecordedPrefix+filePath, &record.ExportedPath{PassId: 1}) // An empty value would read as no record.
 	})
 	if err != nil {
-		return fmt.Errorf("list the destination: %w", err)
+		return fmt.Errorf("%w: list the destination: %w", errState, err)
 	}
-	return nil
+	return e.setRecord(listedKey, &record.ExportedPath{PassId: 1})
 }
 
 // reportUnrecordedFile reports the file of key, which starts with unrecordedPrefix, once.

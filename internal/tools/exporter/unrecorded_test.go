@@ -36,3 +36,13 @@ func TestUnrecordedFilesAreReportedByTheFirstDeletingRun(t *testing.T) {
 		require.Empty(t, findings)
 	})
 }
+
+func TestExportWithoutDeletesRecordsNoUnrelatedFile(t *testing.T) {
+	runTest(t, func(t *testing.T, f *fixture) {
+		f.SaveFile("plan", []byte("data"))
+		f.writeOutput("unrelated", "theirs")
+		f.runExport(Config{})
+		_, findings := f.runExport(Config{Deletes: true})
+		require.Empty(t, findings)
+	})
+}
