@@ -1,6 +1,8 @@
-# history10-5: a later conflict copy of the same editor discards the stream that the first kept
+# history10-5: a racing stream write was lost once both editors had saved again
 
-- **Found by:** a model tester of recorded histories. Release df049876 has it too.
-- **Showed as:** Two offices wrote one named stream and saved the data. The race kept Ana's stream in her conflict copy. Both editors saved the data again, and all three files then had Ben's stream, with no report.
-- **Cause:** Ana's next save took the name, with its merged stream. When it became a copy in turn, it superseded her first one, because `conflict.SupersedesCopy` follows the line of the data, and `lacksLaterStream` ignores other bytes in a stream if both versions have one user.
-- **Expected failure:** `streams/next_save_discards_stream_of_own_copy.py`.
+- **Found by:** a model tester of recorded histories. df049876 has it too.
+- **Showed as:** The stream was kept in a conflict copy. After its author's next save lost a race too, no file had it, and there was no report.
+- **Cause:** That save had the colleague's merged stream, and superseded the copy, because a differing stream of the same user counted as an earlier one.
+- **Fix:** A copy is superseded only by a version that has each of its user streams unchanged.
+- **Cost:** An editor whose every conflicting save rewrites a named stream gets a copy for each.
+- **Tests:** `TestCopyWithAnotherStreamOfTheSameUserIsNotSuperseded` and `streams/next_save_discards_stream_of_own_copy.py`, which failed without the fix.

@@ -1,6 +1,7 @@
-# history10-6: an open handle's save discards another file with equal data and a named stream
+# history10-6: an open handle's save discarded another file with equal data and a stream
 
-- **Found by:** a model tester of recorded histories. Release df049876 has it too.
-- **Showed as:** Two files had one template's data. Ana wrote a stream of one and renamed it onto the other, which Ben had open for writing in another office. After Ben's close no file had the stream, and nothing was reported.
-- **Cause:** Equal data needs no conflict copy. `dropsRemoteStream`, the fix of [handles3-6](handles3-6.md), applies only to a new file.
-- **Expected failure:** `streams/open_save_discards_renamed_file_with_equal_data.py`.
+- **Found by:** a model tester of recorded histories. df049876 has it too.
+- **Showed as:** Another office renamed a file with the same data and a named stream onto a file that was open for writing. After the close, the stream was in no file.
+- **Cause:** Equal data excused the replaced file, and `dropsRemoteStream` covered only new files.
+- **Fix:** It also covers an open file whose name another document has taken, which then gets a conflict copy. No cost was measured.
+- **Tests:** `replaced_streams.txt` and `streams/open_save_discards_renamed_file_with_equal_data.py`, which failed without the fix.

@@ -55,6 +55,6 @@ func lacksLaterStream(version, existing *record.Version) bool {
 	return slices.ContainsFunc(existing.Streams, func(written *record.Stream) bool {
 		name := namespace.FoldName(written.Name)
 		index := slices.IndexFunc(version.Streams, func(stream *record.Stream) bool { return namespace.FoldName(stream.Name) == name })
-		return !merge.IsSystemStream(name) && (index < 0 || version.Streams[index].WriteId != written.WriteId && existing.User != version.User)
+		return !merge.IsSystemStream(name) && (index < 0 || version.Streams[index].WriteId != written.WriteId)
 	})
 }

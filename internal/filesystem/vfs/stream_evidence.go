@@ -149,11 +149,12 @@ func (t *transaction) protectFileStreams(check *saveCheck) error {
 	return nil
 }
 
-// dropsRemoteStream reports whether check is of a new file whose name another site's has taken since, with a named stream that
-// it lacks. Equal data excuses only the data.
+// dropsRemoteStream reports whether check is of an open file whose name another site's file has taken since, with a named stream
+// that it lacks. Equal data excuses only the data.
 func (v *Volume) dropsRemoteStream(check *saveCheck) bool {
 	shown := check.shown.Version
-	return check.draft.GetIsNew() && namespace.IsLive(shown) && shown.Site != v.config.Replica.Site() && hasWrittenUserStream(check.incoming, shown)
+	isOtherFile := check.draft != nil && (check.draft.IsNew || !merge.IsSameDocument(check.incoming.Metadata, shown.GetMetadata()))
+	return isOtherFile && namespace.IsLive(shown) && shown.Site != v.config.Replica.Site() && hasWrittenUserStream(check.incoming, shown)
 }
 
 func (t *transaction) judgeStreamWrite(check *saveCheck, write *record.StreamWrite) (conflict.Decision, error) {
