@@ -73,4 +73,5 @@ within 30 seeds. No seed up to about 700 showed the removal of the rule that an 
 
 ## Not simulated
 
-Byte-range locks, oplocks, mounts with `nolease`, named streams, deletes, listings, notifications, multichannel, parallel requests on one file, requests that time out, full or lost disks, and splits of a pair.
+Only `--extended` sends exclusive byte-range locks, writes of named streams, and the deletes of saves.
+Never sent: shared or waiting locks, reads of named streams, deletes by a user, oplocks, mounts with `nolease`, listings, notifications, multichannel, parallel requests on one file, requests that time out, full or lost disks, and splits of a pair.

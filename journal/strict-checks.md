@@ -231,3 +231,19 @@ Two runs could also kill gateways, and in two others `gc` deleted about 1,000 pa
 Four conflict copies appeared in files with one writer. The one that was traced followed a save that returned to an earlier version, which the rule for two programs copies.
 A paused `sitefs hold-sockets` delays one logon by 10 s, and the gateway then goes on without it.
 By reading, unsynced load records could cost a travelling device its conflict copy after a power loss. They were [removed](one-sync.md#reads).
+
+## Checks that depended on timing or on a seed
+
+A model made these changes. No second reader has checked them.
+
+| ID | Change | Evidence |
+|---|---|---|
+| flake-4 | The rolling upgrade's restarts begin after the load's set-up, and the load lasts 40 s and until 5 s after the last restart | One run. Its workload is still unseeded, and can meet check-7 |
+| flake-6 | The open scripts of K24, K40, other-5 and saves5-5 repeat their trigger until it fails, three times at most. That of K25 watches for 45 s, not 15 s | Each failed as expected at a load average over 300 |
+| flake-8 | The watchdog of a seed needs 2 minutes of the process's processor time too, or 15 minutes of real time. CI runs the mutations of real gateways at normal priority | By reading. Their probes must still win a race within 10 runs |
+| loosened-9 | One mutation removes the fixes of seeds-8, seeds-9 and seeds-10, and demands the failure of a test of each. The seeds' scripts remain | The scenario of seeds-10 passed 30 of 30 runs without its fix, so it got a unit test |
+| loosened-11 | `linux_tail_follows_log_on_default_mount.py` demands every row, and permits repeats | With 40 appends, `tail` started once on sitefs and once on Samba, in one run each. The cause of the earlier repeats is still inferred |
+| loosened-12 | `unloaded_save_across_split_stays_whole.py` has three of the split scripts without their first read | Its client logs on before the split. One that logs on during it is still refused, which is pairs1-1 |
+
+The simulation's oracle still accepts a scan as a load when it asks for a conflict copy, since K16 is open. It now demands a listed notice in that case (`checkNotices`).
+About one seed in 300 reaches that demand, and no mutation guards it.

@@ -34,12 +34,12 @@ func TestScenariosFailWithoutTheFixesOfOldSeeds(t *testing.T) {
 			"replication/uploader/superseded.go", "findDetachedTombstone(r, superseded); tombstone != nil", "findDetachedTombstone(r, superseded); false",
 		},
 	}
-	var edits []edit
-	var testNames []string
+	edits := []edit{{"replication/loads/store.go", "e.syncJournal(ctx)\n", ""}}
+	testNames := []string{"TestJournalIsSyncedBeforeABatchIsStored"}
 	for title, removal := range removals {
 		edits, testNames = append(edits, removal), append(testNames, "TestScenarios/"+strings.ReplaceAll(title, " ", "_"))
 	}
-	output, err := runGoWithEdits(t, edits, "test", "-vet=off", "-run", strings.Join(testNames, "|"), "./test/scenarios")
+	output, err := runGoWithEdits(t, edits, "test", "-vet=off", "-run", strings.Join(testNames, "|"), "./test/scenarios", "./internal/replication/loads")
 	require.Error(t, err, "%s", output)
 	for _, testName := range testNames {
 		require.Contains(t, string(output), "--- FAIL: "+testName)
