@@ -108,7 +108,7 @@ var mutations = map[string]mutation{
 		{"replication/replica/local.go", "r.config.State.Sync()", "error(nil)"},
 	}},
 	"a handoff version is retained": {"no retained version", []edit{
-		{"replication/retention/retention.go", "if namespace.IsHandoff(replaced, successor) {", "if false && namespace.IsHandoff(replaced, successor) {"},
+		{"replication/retention/retention.go", "if namespace.IsRetainedHandoff(replaced, successor) {", "if false && namespace.IsRetainedHandoff(replaced, successor) {"},
 	}},
 	"another device is another author": {"no retained version", []edit{
 		{"filesystem/namespace/author.go", " && a.GetDeviceId() == b.GetDeviceId()", ""},
