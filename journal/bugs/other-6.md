@@ -30,4 +30,5 @@
   Its office had served the older version in an outage 8 s before the editor's load. That fits `acceptedOlderVersion` in `conflict/load.go`, by which a late reopen is no load. The history does not name devices, so that is not proven.
 - **A duplicate in a run of four sites** on saturated cores, among 4,105 copies: the names 17 and 29 of one series held a save whose stale successor had asked for its copy at both of its steps. The gateway was killed twice 25 s later.
   Two runs that logged every change of every conflict name made no duplicate among 7,790 copies, and removed about 140 in the ordinary way. It is not traced.
-  A lead from the code: `verifyNotStored` and the finish of an older version retire a pending copy without searching for duplicates of the head that it hid.
+  One cause that fits was found in the code, and is fixed: a pending copy whose save had been stored in an earlier version of its name was retired without a search for duplicates of the head that it had hidden.
+  The search now follows whenever a copy leaves a name with another head. Only a kill between the two still skips it. `TestDuplicateIsRemovedWhenACopyThatWasStoredEarlierStopsHidingIt` fails without that.

@@ -134,3 +134,48 @@ func TestRepeatedVersionOfAnotherSiteKeepsOneCopy(t *testing.T) {
 		c.runScript("tree => f (conflict A).dwg=first, f (conflict B).dwg=b, f.bak=first, f.dwg=a")
 	})
 }
+
+// B's copy of first hides the first name, where A has stored that copy too, deleted it, and stored second.
+func TestDuplicateIsRemovedWhenACopyThatWasStoredEarlierStopsHidingIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		names := []string{"f (conflict C 2)", "f (conflict C)"}
+		var allowedCount atomic.Int64
+		c.gateways[1].restartWithRefusals(func(key string, _ bool) error {
+			for _, name := range names[allowedCount.Load():] {
+				if strings.HasSuffix(key, namespace.NewKey(namespace.RootID, name).ObjectKey()) {
+					return errLinkDown
+				}
+			}
+			return nil
+		})
+		var versions []replica.Node
+		for _, script := range []string{"share f v0; C write f first; sync", "C.colleague read f; C.colleague write f second; sync"} {
+			c.runScript(script)
+			require.NoError(t, c.gateways[0].site.Replica.Read(func(view *replica.View) error {
+				shown, err := view.Lookup(namespace.NewKey(namespace.RootID, "f"))
+				versions = append(versions, shown)
+				return err
+			}))
+		}
+		addCopy := func(gatewayIndex, versionIndex int) {
+			require.NoError(t, c.gateways[gatewayIndex].site.Replica.Update(replica.AllDirectories, func(transaction *replica.Transaction) error {
+				_, err := transaction.AddConflictCopy(namespace.RootID, versions[versionIndex].Version)
+				return err
+			}))
+			c.runScript("wait 5s")
+		}
+		c.runScript("A read f; A write f a; sync")
+		addCopy(1, 0)
+		addCopy(1, 1)
+		c.runScript("B partition")
+		addCopy(0, 0)
+		c.runScript(`A read "f (conflict C)" => first; A delete "f (conflict C)"; wait 20s`)
+		addCopy(0, 1)
+		c.runScript(`A read "f (conflict C)" => second; B heal; wait 5s`)
+		allowedCount.Store(1)
+		c.runScript(`A await "f (conflict C 2)" second; wait 2s`)
+		allowedCount.Store(2)
+		c.runScript("contents => a, second")
+	})
+}

@@ -38,7 +38,9 @@ type upload struct {
 	streamTargetWaitCount int
 	// mayHaveHiddenCopy is set once a pending conflict copy has left the name, until its head has been checked for duplicates.
 	mayHaveHiddenCopy bool
-	cycleSearch       cycleSearch
+	// shownCopySaveID is the save of the pending conflict copy that the name showed at the last plan, or 0.
+	shownCopySaveID uint64
+	cycleSearch     cycleSearch
 	// lastPrerequisiteIDs caches the results of findLastPrerequisiteID during one plan.
 	lastPrerequisiteIDs map[*record.Change]uint64
 	// failedSaveID is the save whose content the current step could not prepare, or 0.
@@ -65,6 +67,7 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 	if err != nil {
 		return nil, err
 	}
+	u.trackHiddenCopy(queue, entry)
 	if u.mayHaveHiddenCopy && namespace.IsLive(entry.GetVersion()) && entry.Version.ConflictOf != "" {
 		return func(context.Context) error {
 			u.mayHaveHiddenCopy = false
@@ -85,6 +88,17 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 		next = u.breakCycles(r)
 	}
 	return next, err
+}
+
+// trackHiddenCopy sets mayHaveHiddenCopy if a pending conflict copy has left the name since the last plan, for whatever reason, and entry
+// is another save. The searches for duplicates of that save could not see it.
+func (u *upload) trackHiddenCopy(queue []*record.Change, entry *record.Entry) {
+	if len(queue) == 0 {
+		hasHiddenHead := u.shownCopySaveID != 0 && u.shownCopySaveID != entry.GetVersion().GetSaveId()
+		u.mayHaveHiddenCopy, u.shownCopySaveID = u.mayHaveHiddenCopy || hasHiddenHead, 0
+	} else if last := getLastVersion(queue); last.ConflictOf != "" {
+		u.shownCopySaveID = last.SaveId
+	}
 }
 
 func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) (step, error) {
