@@ -12,3 +12,5 @@
 - **Cost:** With a store that slow, a read also fails in the 10 s for which all sequencers and relays are silent before their sessions end.
 - **Remains:** A gateway without any session has no such evidence, so its read can still take up to 8 s to fail if the link returns for a moment. `outages/uncached_read_without_sequencer_fails_late.py` is the expected failure. The limit is on each READ, not on a sequence of them.
 - **Test:** `outages/uncached_read_fails_late.py`, and `TestReadFailsEarlyOnlyOnASilentLinkWithoutContent`.
+- **A second case,** in a fault check of four sites: a read failed after 5.06 s across three outages, with no session left. A response after 3.7 s had ended the silence while the read's own request stayed unanswered.
+  A read that has seen 2 s of silence now gives up on that one fetch after 4.5 s without content. Unlike in the second attempt, the time is not shared between fetches. `TestUncachedReadFailsWithin5SecondsIfTheSilenceEndsBriefly` took 5.5 s without it.

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/server/site"
+	"sitefs/internal/storage/objectstore"
 )
 
 // A late response to another request can restart the detection of an outage while the open's own fetch stays unanswered.
@@ -41,4 +43,26 @@ func TestOpenGetsTheCachedVersionWithin5SecondsIfTheSilenceStartsLate(t *testing
 			})
 		})
 	}
+}
+
+// The link returns for long enough that another request ends the silence, but the read's own request stays unanswered.
+func TestUncachedReadFailsWithin5SecondsIfTheSilenceEndsBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := &subscribedFile{cluster: startCluster(t, false), style: "truncate", sizeBytes: 1100 << 10}
+		require.Zero(t, file.saveVersions(1))
+		reader := file.gateways[1]
+		reader.link.change(func(faults *linkFaults) { faults.packReadDelay = time.Minute })
+		for delay, isPartitioned := range map[time.Duration]bool{500 * time.Millisecond: true, 3100 * time.Millisecond: false, 4300 * time.Millisecond: true} {
+			time.AfterFunc(delay, func() {
+				reader.link.change(func(faults *linkFaults) { faults.isPartitioned = isPartitioned })
+				_, _ = reader.site.Store.Get(t.Context(), "absent", objectstore.GetOptions{})
+			})
+		}
+		startTime := time.Now()
+		_, err := reader.getClient("ben").read("plan.dwg")
+		require.ErrorIs(t, err, vfs.ErrUnavailable)
+		require.Less(t, time.Since(startTime), 5*time.Second)
+		reader.link.change(func(faults *linkFaults) { *faults = linkFaults{} })
+		time.Sleep(2 * time.Minute)
+	})
 }

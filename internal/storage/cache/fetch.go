@@ -24,6 +24,9 @@ const (
 	// on a fetch that the store is throttling, which continues without it.
 	stallTimeout = 4 * time.Second
 	stallSilence = time.Second
+	// A link that returns for a moment ends the silence just before stallTimeout. So a foreground reader that has seen flappingSilence
+	// gives up on that one fetch after flappingTimeout, if no content has arrived for stallSilence.
+	flappingSilence, flappingTimeout = 2 * time.Second, 4500 * time.Millisecond
 	// A foreground reader gives up after idleTimeout in which its fetch has received nothing and no other has ended,
 	// even if the store answers other requests. The wait of its open counts, but it waits for stallTimeout itself.
 	idleTimeout = 20 * time.Second
@@ -98,6 +101,7 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 	c.mu.Lock()
 	idleTime, lastProgress := f.idleTime, f.idleProgress // The read continues the wait of its open.
 	c.mu.Unlock()
+	var maxSilence time.Duration
 	for waited := time.Duration(0); !f.isFinished.Load() && !platform.WaitTimeout(ctx, c.config.Runtime, f.done, reachabilityInterval); {
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -119,7 +123,8 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 		c.mu.Lock()
 		f.idleTime, f.idleProgress = idleTime, lastProgress
 		c.mu.Unlock()
-		if isLinkDown(ctx, idleTime) {
+		maxSilence = max(maxSilence, c.config.GetStoreSilence())
+		if isLinkDown(ctx, idleTime) || waited >= flappingTimeout && maxSilence >= flappingSilence && idleTime >= stallSilence {
 			return ErrStoreUnreachable
 		}
 		if idleTime >= idleTimeout && waited >= stallTimeout {
