@@ -43,3 +43,46 @@ func TestStalePatchBuildsOnLastLoad(t *testing.T) {
 		})
 	}
 }
+
+// TestEachStaleEditorKeepsItsDocument checks that the editor's document and the colleague's are files after each script.
+func TestEachStaleEditorKeepsItsDocument(t *testing.T) {
+	const original = "a*4096+b*4096+c*4096+d*4096+e*4096+f*4096"
+	for name, test := range map[string]struct{ script, editorDocument, colleagueDocument string }{
+		"second patch after one of a block that had changed before the reload": {
+			script: "$ read f; $ open h f write; $ write-at h 4096 ben1*4096; $ close h; wait 10s; A.ana read f; " +
+				"$ open h f write; $ write-at h 12288 ben2*4096; $ close h; wait 10s; " +
+				"A.ana open h f write; A.ana write-at h 4096 ana1*4096; A.ana close h; wait 10s; " +
+				"A.ana open h f write; A.ana write-at h 12288 ana2*4096; A.ana close h",
+			editorDocument:    "a*4096+ana1*4096+c*4096+ana2*4096+e*4096+f*4096",
+			colleagueDocument: "a*4096+ben1*4096+c*4096+ben2*4096+e*4096+f*4096",
+		},
+		"patch after a load and a patch through one handle": {
+			script: "$ read f; $ open h f write; $ write-at h 4096 ben1*4096; $ close h; wait 10s; " +
+				"A.ana open h f write; A.ana read-handle h; A.ana write-at h 4096 ana1*4096; A.ana close h; wait 10s; " +
+				"$ read f; $ open h f write; $ write-at h 12288 ben2*4096+ben3*4096; $ close h; wait 10s; " +
+				"A.ana open h f write; A.ana write-at h 8192 ana2*4096; A.ana close h; wait 10s; " +
+				"A.ana open h f write; A.ana write-at h 12288 ana3*4096; A.ana close h",
+			editorDocument:    "a*4096+ana1*4096+ana2*4096+ana3*4096+e*4096+f*4096",
+			colleagueDocument: "a*4096+ana1*4096+c*4096+ben2*4096+ben3*4096+f*4096",
+		},
+		"patch that sets the loaded size of a file that was shortened": {
+			script: "$ read f; $ write f a*4096+b*4096+c*4096+ben*4096; wait 10s; " +
+				"A.ana open h f write; A.ana write-at h 4096 ana*4096; A.ana resize h 24576; A.ana close h",
+			editorDocument:    "a*4096+ana*4096+c*4096+d*4096+e*4096+f*4096",
+			colleagueDocument: "a*4096+b*4096+c*4096+ben*4096",
+		},
+	} {
+		for _, colleague := range []string{"A.ben", "B.ben"} {
+			t.Run(name+"/"+colleague, func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					c := startCluster(t, true)
+					c.runScript("A.ana write f " + original + "; sync; " + strings.ReplaceAll(test.script, "$", colleague) + "; wait 10s")
+					c.parseContent(test.editorDocument)
+					c.parseContent(test.colleagueDocument)
+					c.runScript("A.reader read f => " + test.editorDocument + "; B has-content " + test.colleagueDocument + " => true; conflicts => 1")
+				})
+			})
+		}
+	}
+}

@@ -44,16 +44,21 @@ func (r deviceRecord) getView() deviceView {
 }
 
 // listLayersOverContent returns the layers of loaded, which may be nil, for a view that starts from its Content. That version
-// has the earlier writes or what has replaced them, so their layers belong only over Previous, and get no ranges here.
+// has the earlier writes or what has replaced them, so their layers belong only over Previous, and are empty here.
 func listLayersOverContent(loaded *record.LoadRecord) []*record.ViewLayer {
 	layers := slices.Clone(loaded.GetLayers())
 	for index, layer := range layers {
-		if layer.SaveTime != 0 && layer.SaveTime <= loaded.SaveTime {
+		if precedesContent(layer, loaded) {
 			layers[index] = proto.CloneOf(layer)
-			layers[index].Ranges = nil
+			layers[index].Ranges, layers[index].FollowsChanges = nil, false
 		}
 	}
 	return layers
+}
+
+// precedesContent reports whether the writes of layer are no later than the version that loaded names.
+func precedesContent(layer *record.ViewLayer, loaded *record.LoadRecord) bool {
+	return layer.SaveTime != 0 && layer.SaveTime <= loaded.SaveTime
 }
 
 // lacksLayers reports whether an earlier release has recorded a partial write in loaded, which may be nil, without its ranges.
@@ -128,13 +133,14 @@ func (check *saveCheck) listNextLayers(version *record.Version) []*record.ViewLa
 		written.add(size, math.MaxInt64)
 	}
 	last := &record.ViewLayer{Content: version.Content, DataSize: size, DataId: namespace.GetDataID(version), FollowsChanges: check.followsChanges()}
-	areChangesKept := check.Verdict != conflict.VerdictCurrent || check.followsViewCopy()
+	areChangesKept := check.Verdict != conflict.VerdictCurrent && !check.isOnlyDoubtedForEarlierView() || check.followsViewCopy()
 	if areChangesKept && check.viewCopyLineID == 0 { // Otherwise the next patch needs the view.
 		written.add(0, math.MaxInt64)
 	}
 	var layers []*record.ViewLayer
 	for _, layer := range loaded.GetLayers() {
-		last.FollowsChanges = last.FollowsChanges || layer.FollowsChanges
+		isInView := check.found.NamesCurrentVersion || !precedesContent(layer, loaded)
+		last.FollowsChanges = last.FollowsChanges || layer.FollowsChanges && isInView
 		if layer.DataId == namespace.GetDataID(draft.Base) && layer.Content != nil { // No other device has written since.
 			written = decodeRanges(slices.Concat(encodeRanges(written), layer.Ranges))
 		} else if len(decodeRanges(layer.Ranges).subtract(written)) > 0 {
@@ -149,6 +155,13 @@ func (check *saveCheck) listNextLayers(version *record.Version) []*record.ViewLa
 	}
 	last.SaveTime, last.LacksRemoteVersion = version.SaveTime, !areChangesKept && !check.evidence.Patch.IsLocalVersion
 	return append(layers, last)
+}
+
+// isOnlyDoubtedForEarlierView reports whether check has a notice although it overwrites no change since the device's last load.
+// Those changes are then neither in a copy nor in the device's view, so its next patch can still overwrite them.
+func (check *saveCheck) isOnlyDoubtedForEarlierView() bool {
+	isLikelyCurrent := check.origins[conflict.CompareWrittenRanges] == conflict.OriginLikelyNewer
+	return check.Verdict == conflict.VerdictAmbiguous && isLikelyCurrent && !check.found.NamesCurrentVersion && !check.followsChanges()
 }
 
 // newUnknownLayer returns a layer without content that covers at least ranges, which is not empty.

@@ -111,7 +111,9 @@ func (h *fileHandle) findResumableSave(start, end int64) (base *record.Version, 
 		return nil, nil
 	}
 	cutOff = h.volume.recovery.cutOffOverwrites.findDraft(cutOffOverwriteKey{base.Metadata.GetFileId(), h.client.User})
-	mayBeOverwritten := cutOff.GetOverwrittenDataId() == namespace.GetDataID(base) || base.MovedFrom != nil // A rename has another data ID.
+	// A rename has another data ID, which a later change of a named stream or of the metadata keeps.
+	mayBeRenamed := base.MovedFrom != nil || namespace.GetDataID(base) != base.SaveId
+	mayBeOverwritten := cutOff.GetOverwrittenDataId() == namespace.GetDataID(base) || mayBeRenamed
 	if cutOff == nil || !mayBeOverwritten || namespace.DataSize(cutOff.Version) <= size || len(h.session.evidence.written.clip(size)) > 0 {
 		return nil, nil
 	}

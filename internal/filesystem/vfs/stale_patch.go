@@ -216,6 +216,9 @@ func (t *transaction) comparePatch(check *saveCheck, kind conflict.Comparison) (
 		if len(written) == 0 {
 			return conflict.OriginNewer, nil
 		}
+		if kind == conflict.CompareWrittenRanges && restoresViewSize(view, current, saved, written) {
+			return conflict.OriginOlder, nil
+		}
 		var earlier deviceView // The device may have read its last version only in the background.
 		if loaded := check.found.Record; loaded != nil && !check.found.NamesCurrentVersion {
 			earlier = deviceView{getPreviousData(loaded), loaded.Layers}
@@ -291,6 +294,11 @@ func omitPageFills(read, written rangeSet, size int64) rangeSet {
 		isAligned := r.start%cachePageBytes == 0 && (r.end%cachePageBytes == 0 || r.end >= size)
 		return isAligned && r.end-r.start <= 2*cachePageBytes && r.start < written[0].end && written[0].start < r.end
 	})
+}
+
+// restoresViewSize reports whether a resize has extended current to the size of view, which undoes a truncation with zeros.
+func restoresViewSize(view deviceView, current, saved contentPrefix, written rangeSet) bool {
+	return current.size < saved.size && saved.size == view.getSize() && len(written.listGaps(current.size, saved.size)) > 0
 }
 
 // findPatchOrigin evaluates conflict.CompareWrittenRanges.
