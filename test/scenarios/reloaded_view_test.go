@@ -86,3 +86,25 @@ func TestEachStaleEditorKeepsItsDocument(t *testing.T) {
 		}
 	}
 }
+
+// TestMixDoesNotSupersedeConflictCopy lets a stale editor write on top of a colleague's version. That save lacks the editor's
+// previous one, so its conflict copy must not replace the copy of that.
+func TestMixDoesNotSupersedeConflictCopy(t *testing.T) {
+	for name, steps := range map[string]string{
+		"patch after a read":        "$ read-at h 8192 100; $ write-at h 0 ben2*4096",
+		"rewrite of over half":      "$ write-at h 0 ben2*4096+b*4096+c*4096+d*4096",
+		"patch of an unchanged end": "$ write-at h 16384 ben2*4096",
+	} {
+		for _, editor := range []string{"A.ben", "B.ben"} {
+			t.Run(name+"/"+editor, func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					const body = "+b*4096+c*4096+d*4096+e*4096+"
+					startCluster(t, true).runScript(strings.ReplaceAll("A.ana write f a*4096"+body+"f*4096; sync; $ read f; $ write f a*4096"+body+"ben1*4096; wait 10s; "+
+						"A.ana write f ana1*4096"+body+"f*4096; wait 10s; $ open h f write; "+steps+"; $ close h; wait 10s; "+
+						"A.ana write f ana2*4096"+body+"f*4096; wait 10s; B has-content a*4096"+body+"ben1*4096 => true", "$", editor))
+				})
+			})
+		}
+	}
+}

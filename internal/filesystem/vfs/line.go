@@ -97,7 +97,9 @@ func (t *transaction) continueLine(check *saveCheck, visitID int64) uint64 {
 		return 0
 	}
 	hasDiverged := check.Verdict == conflict.VerdictDiverged
-	hasOnlyPrevious := check.found.state == conflict.RecordCurrent || check.found.state == conflict.RecordOther && hasDiverged
+	// Bytes that the save leaves unwritten come from the replaced version, and not from the device's previous save.
+	isFromView := check.draft.GetKeptBytes() == 0 || check.rebased != nil
+	hasOnlyPrevious := check.found.state == conflict.RecordCurrent || check.found.state == conflict.RecordOther && hasDiverged && isFromView
 	continuesPrevious := hasOnlyPrevious && !t.mayStartNewFile(check)
 	if previous.UnloadedDataId != 0 { // That save holds other data than the device's own, which only a partial write keeps.
 		continuesPrevious = previous.UnloadedDataId == namespace.GetDataID(check.draft.GetBase()) && check.isPartial()
