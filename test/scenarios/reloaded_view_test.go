@@ -108,3 +108,37 @@ func TestMixDoesNotSupersedeConflictCopy(t *testing.T) {
 		}
 	}
 }
+
+// TestWholeSaveAfterHeaderUpdatesKeepsUnreadChange lets an editor read only the header of a colleague's version.
+func TestWholeSaveAfterHeaderUpdatesKeepsUnreadChange(t *testing.T) {
+	for _, colleague := range []string{"A.ben", "B.ben"} {
+		for updateCount := range 4 {
+			for _, hasReloaded := range []bool{false, true} {
+				t.Run(fmt.Sprint(colleague, "/", updateCount, "/", hasReloaded), func(t *testing.T) {
+					t.Parallel()
+					synctest.Test(t, func(t *testing.T) {
+						const update, body = "A.ana open h f write; A.ana read-at h 0 4096; A.ana write-at h 0 %s; A.ana close h; wait 20s", "+c*4096+d*4096+e*4096+"
+						c, header, tail := startCluster(t, true), "ben1*4096", "f*4096"
+						c.runScript("A.ana write f a*4096+b*4096" + body + tail + "; " + fmt.Sprintf(update, "first*4096"))
+						c.runScript(colleague + " read f; " + colleague + " write f ben1*4096+b*4096" + body + "ben2*4096; wait 20s")
+						if hasReloaded {
+							c.runScript("A.ana read f")
+							tail = "ben2*4096"
+						}
+						for index := range updateCount {
+							header = fmt.Sprintf("header%d*4096", index)
+							c.runScript(fmt.Sprintf(update, header))
+						}
+						c.parseContent(header + "+b*4096" + body + "ben2*4096")
+						if updateCount == 0 && !hasReloaded {
+							c.runScript("A.ana write f first*4096+ana*4096" + body + tail)
+						} else {
+							c.runScript("A.ana write f " + header + "+ana*4096" + body + tail)
+						}
+						c.runScript(fmt.Sprintf("wait 20s; B has-content %s+b*4096%sben2*4096 => %t", header, body, !hasReloaded))
+					})
+				})
+			}
+		}
+	}
+}

@@ -48,6 +48,16 @@ func AreEqual(a, b *io.SectionReader) (bool, error) {
 
 // CompareContents finds the origin of saved. It reads the whole of each content, in bounded memory.
 func CompareContents(saved, older, newer *io.SectionReader) (Origin, error) {
+	return compareContents(saved, older, newer, false)
+}
+
+// ComparePatchedContents is CompareContents for a newer version that includes partial writes by the author of saved. What saved
+// has of that version may then be the author's own, so it does not outweigh what saved has only of older.
+func ComparePatchedContents(saved, older, newer *io.SectionReader) (Origin, error) {
+	return compareContents(saved, older, newer, true)
+}
+
+func compareContents(saved, older, newer *io.SectionReader, isNewerPatched bool) (Origin, error) {
 	chunkBytes := selectChunkBytes(max(saved.Size(), older.Size(), newer.Size()))
 	savedChunks, savedErr := splitContent(saved, chunkBytes)
 	olderChunks, olderErr := splitContent(older, chunkBytes)
@@ -93,7 +103,7 @@ func CompareContents(saved, older, newer *io.SectionReader) (Origin, error) {
 	switch excessBytes := olderBytes - newerBytes; {
 	case holdsEveryChange:
 		return OriginNewer, nil
-	case excessBytes >= decisiveBytes || 2*excessBytes > changedBytes:
+	case excessBytes >= decisiveBytes || 2*excessBytes > changedBytes || isNewerPatched && olderBytes >= decisiveBytes:
 		return OriginOlder, nil
 	}
 	return OriginUnknown, nil

@@ -50,6 +50,8 @@ type comparison struct {
 	saved, older, newer contentPrefix
 	// isQuickUnpack limits the unpacking to maxQuickUnpackedBytes, unless the bytes show the older version.
 	isQuickUnpack bool
+	// isNewerPatched means that the device has made newer by partial writes to a version of which it has read less than half.
+	isNewerPatched bool
 	// evaluate, if not nil, computes the result instead.
 	evaluate func(context.Context) comparisonResult
 }
@@ -127,7 +129,7 @@ func (v *Volume) compareCached(ctx context.Context, request *comparison) compari
 	switch {
 	case saved == nil:
 	case newer != nil && older != nil:
-		return v.compareDocuments(ctx, saved, older, newer, request.isQuickUnpack)
+		return v.compareDocuments(ctx, saved, older, newer, request)
 	case newer != nil:
 		isEqual, _ = conflict.AreEqual(saved, newer)
 	case request.saved.size == request.newer.size:
@@ -141,10 +143,14 @@ func (v *Volume) compareCached(ctx context.Context, request *comparison) compari
 }
 
 // compareDocuments is conflict.CompareContents and conflict.CompareUnpacked. Large unpacked contents take turns in memory.
-func (v *Volume) compareDocuments(ctx context.Context, saved, older, newer *io.SectionReader, isQuickUnpack bool) comparisonResult {
-	origin, _ := conflict.CompareContents(saved, older, newer)
+func (v *Volume) compareDocuments(ctx context.Context, saved, older, newer *io.SectionReader, request *comparison) comparisonResult {
+	compareContents := conflict.CompareContents
+	if request.isNewerPatched {
+		compareContents = conflict.ComparePatchedContents
+	}
+	origin, _ := compareContents(saved, older, newer)
 	origin, isOverLimit := conflict.CompareUnpacked(origin, saved, older, newer, maxQuickUnpackedBytes)
-	if isOverLimit && isQuickUnpack && origin != conflict.OriginOlder {
+	if isOverLimit && request.isQuickUnpack && origin != conflict.OriginOlder {
 		return comparisonResult{origin: origin, isUnfinished: true}
 	}
 	if isOverLimit && v.unpacking.Acquire(ctx) == nil {

@@ -38,7 +38,10 @@ func (r deviceRecord) getOtherData() contentPrefix {
 
 // newComparison compares saved with replaced and with the other version that the device with found may have.
 func newComparison(saved, replaced *record.Version, found deviceRecord) *comparison {
-	return &comparison{key: comparisonKey{savedID: saved.SaveId, newerID: replaced.SaveId}, saved: getData(saved), older: found.getOtherData(), newer: getData(replaced)}
+	return &comparison{
+		key: comparisonKey{savedID: saved.SaveId, newerID: replaced.SaveId}, saved: getData(saved), older: found.getOtherData(), newer: getData(replaced),
+		isNewerPatched: found.NamesCurrentVersion && found.Record.GetPartialBytes() > 0 && found.Record.UnloadedDataId == namespace.GetDataID(replaced),
+	}
 }
 
 func (c *comparison) isQuick() bool {
