@@ -180,6 +180,24 @@ func (r *Reader) ResolvePath(path string) ([]*Child, error) {
 }
 
 func (r *Reader) lookupChild(parents Lineage, foldedName string) (*Child, error) {
+	child, err := r.lookupEntries(parents, foldedName)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range namespace.ListLockedNames(foldedName) {
+		locked, err := r.lookupEntries(parents, name)
+		if err != nil {
+			return nil, err
+		}
+		if child.lacksLockedFile = !locked.Exists(); locked.Exists() {
+			break
+		}
+	}
+	return child, nil
+}
+
+// lookupEntries is lookupChild without Child.lacksLockedFile.
+func (r *Reader) lookupEntries(parents Lineage, foldedName string) (*Child, error) {
 	child := &Child{FoldedName: foldedName}
 	for _, parent := range parents.selectLastPeriods() {
 		key := namespace.Key{DirectoryID: parent.Id, Name: foldedName}
@@ -197,15 +215,6 @@ func (r *Reader) lookupChild(parents Lineage, foldedName string) (*Child, error)
 		}
 	}
 	child.Directories.sort()
-	for _, name := range namespace.ListLockedNames(foldedName) {
-		locked, err := r.lookupChild(parents, name)
-		if err != nil {
-			return nil, err
-		}
-		if child.lacksLockedFile = !locked.Exists(); locked.Exists() {
-			break
-		}
-	}
 	return child, nil
 }
 
