@@ -248,10 +248,7 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 		return pinned == nil || isRemovable || reader.mayMoveTo(other.version)
 	}
 	var chosen *snapshot
-	dirty := h.volume.findCurrentBranch(file, h.stream, shown.Version, needsSession)
-	if dirty != nil && h.isOutdatedColleagueBranch(dirty, shown.Version) {
-		dirty = h.volume.findCurrentBranch(file, h.stream, shown.Version, false)
-	}
+	dirty := h.volume.findClientBranch(file, h.client, h.stream, shown.Version, needsSession)
 	readsWrites := needsSession || dirty != nil && (dirty.isBeingCreated(h.stream) || h.mayFollowCreator(dirty))
 	switch {
 	case dirty != nil && !readsWrites && dirty.flushed != nil:
@@ -286,10 +283,30 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 	return nil, chosen, nil
 }
 
-// isOutdatedColleagueBranch reports whether shown has replaced the data of the base of b, and the device of h has no session
-// in b. Unflushed writes to such a branch can last indefinitely, so they must not hide shown from h. It needs node.mu.
-func (h *fileHandle) isOutdatedColleagueBranch(b *branch, shown *record.Version) bool {
-	return h.isDataStream() && !b.isNew && namespace.IsLive(shown) && !h.volume.haveSameData(b.base.version, shown) && b.findDeviceSession("", h.client) == nil
+// findClientBranch is findCurrentBranch without the other devices' unflushed writes to a stream that shown has replaced.
+// Those can last indefinitely, so they must not hide shown from client. It needs node.mu.
+func (v *Volume) findClientBranch(file *node, client Client, stream string, shown *record.Version, includesUnflushed bool) *branch {
+	isOutdated := func(b *branch) bool {
+		if b.isNew || !namespace.IsLive(shown) || b.findDeviceSession(stream, client).isDirty() {
+			return false
+		}
+		base := b.base.version
+		if stream == "" {
+			return !v.haveSameData(base, shown)
+		}
+		return !haveSameStream(base.Streams, shown.Streams, stream) && haveSameStream(base.Streams, b.getCommitted().Streams, stream)
+	}
+	if b := v.findCurrentBranch(file, stream, shown, includesUnflushed); b == nil || !isOutdated(b) {
+		return b
+	} else if stream == "" {
+		return v.findCurrentBranch(file, stream, shown, false)
+	}
+	for _, b := range slices.Backward(file.branches) {
+		if b.hasChangedStream(stream) && !isOutdated(b) {
+			return b
+		}
+	}
+	return nil
 }
 
 // hasChangedStream reports whether the named stream of b has changes that its base lacks. It needs node.mu.

@@ -53,9 +53,9 @@ func (v *Volume) addDerivedInfo(view *replica.View, parentID uint64, info *Info)
 
 // describeUnsaved describes a stream of file with its unsaved changes, if it has any that client sees. It needs node.mu.
 func (v *Volume) describeUnsaved(file *node, client Client, stream string, shown *record.Version) (info Info, exists bool) {
-	b := v.findCurrentBranch(file, stream, shown, true)
+	b := v.findClientBranch(file, client, stream, shown, true)
 	if b != nil && b.findDeviceSession("", client) == nil {
-		b = v.findCurrentBranch(file, stream, shown, false)
+		b = v.findClientBranch(file, client, stream, shown, false)
 	}
 	if b == nil {
 		return Info{}, false
