@@ -53,7 +53,7 @@ func (s *successorSearch) addInheritedState(version Version) error {
 		return nil
 	}
 	return s.config.Replica.Read(func(view *replica.View) error {
-		descriptor, err := resolvePastDescriptor(view, version, s.replacement)
+		descriptor, err := s.resolvePastDescriptor(view, version, s.replacement)
 		if descriptor != nil {
 			metadata := merge.CopyMetadata(version.Metadata)
 			metadata.SecurityDescriptor = descriptor
@@ -64,7 +64,7 @@ func (s *successorSearch) addInheritedState(version Version) error {
 }
 
 // resolvePastDescriptor returns what version inherited until replacement, or nil if it still inherits that.
-func resolvePastDescriptor(view *replica.View, version Version, replacement *record.Version) ([]byte, error) {
+func (r *Reader) resolvePastDescriptor(view *replica.View, version Version, replacement *record.Version) ([]byte, error) {
 	if recorded := replacement.ReplacedDescriptor; len(recorded) > 0 {
 		current, err := view.ResolveFileDescriptor(version.DirectoryID, version.Metadata)
 		if err != nil || bytes.Equal(current, recorded) {
@@ -72,13 +72,42 @@ func resolvePastDescriptor(view *replica.View, version Version, replacement *rec
 		}
 		return recorded, nil
 	}
-	directories, err := view.ListPathDirectories(version.DirectoryID)
-	if err != nil || !slices.ContainsFunc(directories, func(directory *record.Directory) bool {
+	directories, isMoved, err := r.listPastPathDirectories(view, version.DirectoryID, replacement.SaveTime)
+	if err != nil || !isMoved && !slices.ContainsFunc(directories, func(directory *record.Directory) bool {
 		return directory.Metadata.GetSecurityStamp() > replacement.SaveTime
 	}) {
 		return nil, err
 	}
 	return merge.InheritPastDescriptor(directories, replacement.SaveTime)
+}
+
+// listPastPathDirectories is ListPathDirectories for the path that directoryID had at instant (Unix nanoseconds). isMoved means
+// that one of them has another parent now.
+func (r *Reader) listPastPathDirectories(view *replica.View, directoryID uint64, instant int64) (directories []*record.Directory, isMoved bool, err error) {
+	if directories, err = view.ListPathDirectories(directoryID); err != nil {
+		return nil, false, err
+	}
+	var visitedIDs []uint64 // Moves that were dated by different clocks can form a cycle.
+	for index := len(directories) - 1; index > 0; index-- {
+		directory := directories[index]
+		if directory.MoveTime <= instant || slices.Contains(visitedIDs, directory.Id) {
+			continue
+		}
+		visitedIDs = append(visitedIDs, directory.Id)
+		location, err := r.config.Index.FindFormerLocation(directory.Id, instant)
+		if err != nil {
+			return nil, false, err
+		}
+		if location == nil || location.ParentId == directories[index-1].Id {
+			continue
+		}
+		ancestors, err := view.ListPathDirectories(location.ParentId)
+		if err != nil {
+			return nil, false, err
+		}
+		directories, index, isMoved = slices.Concat(ancestors, directories[index:]), len(ancestors), true
+	}
+	return directories, isMoved, nil
 }
 
 // visitDocument adds the successors of the document whose content version holds under a temporary name, as a removed

@@ -24,3 +24,18 @@ func (x *Index) ListFormerLocations(key namespace.Key) ([]*record.FormerLocation
 		return listRows(v, prefix, prefix, math.MaxInt, decodeMessage[record.FormerLocation])
 	})
 }
+
+// FindFormerLocation returns the location that directoryID had at instant (Unix nanoseconds) and has left since, or nil. It scans
+// the locations of all directories.
+func (x *Index) FindFormerLocation(directoryID uint64, instant int64) (*record.FormerLocation, error) {
+	return readPublished(x, func(v *view) (*record.FormerLocation, error) {
+		prefix := v.formatTableKey(tableFormerLocations)
+		locations, err := listRows(v, prefix, prefix, math.MaxInt, decodeMessage[record.FormerLocation])
+		for _, location := range locations {
+			if location.DirectoryId == directoryID && location.StartTime <= instant && instant < location.EndTime {
+				return location, err
+			}
+		}
+		return nil, err
+	})
+}

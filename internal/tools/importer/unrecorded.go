@@ -34,10 +34,16 @@ func (a *adopter) recordInterruptedUpdate(ctx context.Context, parent targetDire
 			return nil, err
 		}
 	}
-	found, err := a.findLaterImport(ctx, namespace.NewKey(directoryID, name), object.Key, baseSaveID)
+	findImport := func(key namespace.Key) (*record.Version, error) {
+		if found, err := a.findLaterImport(ctx, key, object.Key, baseSaveID); found != nil || err != nil {
+			return found, err
+		}
+		return a.findRemovedImport(ctx, key, newVersion(parent, name, object.ObjectInfo))
+	}
+	found, err := findImport(namespace.NewKey(directoryID, name))
 	if err == nil && found == nil && imported != nil && imported.DirectoryId != directoryID {
 		directoryID = imported.DirectoryId
-		found, err = a.findLaterImport(ctx, namespace.NewKey(directoryID, name), object.Key, baseSaveID)
+		found, err = findImport(namespace.NewKey(directoryID, name))
 	}
 	if found == nil {
 		return imported, err
@@ -73,4 +79,16 @@ func (a *adopter) findLaterImport(ctx context.Context, key namespace.Key, object
 		}
 	}
 	return nil, nil
+}
+
+// findRemovedImport returns version, with the metadata of its file, if the tombstone at key has removed it, or else nil. The
+// object of a tombstone names that save even after the collector has deleted it.
+func (a *adopter) findRemovedImport(ctx context.Context, key namespace.Key, version *record.Version) (*record.Version, error) {
+	head, err := a.readLastHead(ctx, key)
+	removed := head.GetVersion().GetReplaced()
+	if err != nil || removed.GetSaveId() != version.SaveId {
+		return nil, err
+	}
+	version.Metadata = removed.Metadata
+	return version, nil
 }

@@ -173,7 +173,7 @@ func (j *Job) walkPath(ctx context.Context, visit func(task)) error {
 	if len(lineage) == 0 {
 		return nil
 	}
-	if mayLackNames, err := j.History.MayLackDeletedNames(j.Request.At); err != nil {
+	if mayLackNames, err := j.History.MayLackNamesBeneath(ctx, lineage, j.Request.At); err != nil {
 		return err
 	} else if mayLackNames {
 		detail := "that time is before the retention of gc, so files that were deleted since then may be gone without a trace"
