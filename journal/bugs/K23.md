@@ -9,4 +9,5 @@
 - **That copy** holds only the new bytes, and the volume only the old ETag, which for a multipart upload depends on unknown part sizes and with SSE-KMS on nothing. So an overwritten object and an intact one give copies that no reader can tell apart. Refusing both would make every large imported file unreadable after a move, and the only other evidence is a hash for which `import` would have to read the whole bucket.
 - **Second fix:** Both are now refused unless the copy has a manifest; see [provenance](../provenance.md). Test: `plain_copy_serves_overwritten_import.py`.
 - **Expected failure for what remains:** `import/copy_of_a_copy_serves_overwritten_import.py`. A plain copy of a backup carries the backup's manifest, and served a key that was overwritten in between.
+- **Attempt, built and not kept:** trusting a manifest only for objects that are not newer than it, since the documented commands write it last. The script still failed: `rclone sync` copies both in no fixed order, and times have a resolution of 1 s.
 - **Binding a manifest to its bucket** was only reasoned about. The restore of an earlier backup copies that backup with its manifest, and gives the same objects as this copy of a copy.

@@ -8,3 +8,4 @@
 - **Remains:** A gateway that never started without the name, as when the account is replaced in one edit, sees only a changed password.
 - **Test:** `access/new_account_inherits_access_of_former_user.py`, which failed before the fix. It demanded a refused read, and now demands a refused logon.
 - **Expected failure:** `access/replaced_account_inherits_access.py` shows what remains.
+- **Attempt, built and not kept:** refusing any changed password without `is_former_user`. The script passed, but an ordinary change of a password then gave `STATUS_LOGON_FAILURE`. The two edits give the same configuration.

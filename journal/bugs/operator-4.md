@@ -7,3 +7,4 @@
 - **Test.** `TestRestoreKeepsTheRevocationsOfADirectory`, and the regression script.
 - **Cost.** After such a revocation, an entry for a single user that the directory admits only through a group is dropped.
 - **Open:** `restore` names that user. Keeping the entry needs group memberships, which a gateway has only for local users. `access/restore_drops_grant_of_group_member.py` is the expected failure.
+- **Attempt, built and not kept:** counting the local members of a group that can list the directory as its readers. The script passed. It widens what `restore` grants: a member of a group that may only list the directory would get back a full entry which the revocation had removed from the live files. That case was reasoned about, and domain users would gain nothing.

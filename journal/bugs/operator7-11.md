@@ -8,3 +8,4 @@ Found by a model tester.
 - **Test:** `export/export_omits_listed_unstored_save.py`, `TestListedUnstoredSavesAreProblems`.
 - **Second fix:** Export reads the lists again at its end, for the changes that preceded its start. Cost: one more request for each site. No test covers that second reading.
   **Still open:** an export that ends before the site has listed the save. Waiting would add up to 20 s to every export, and a cut-off site lists nothing. `export/short_export_omits_recent_save.py` is the expected failure.
+- **Attempt, built and not kept:** export waited up to 20 s for each site's status to show that all earlier saves were stored, and otherwise reported the site. The script passed, in 22 s. Three tests of the exporter failed, among them `TestListedUnstoredSavesAreProblems`. A stopped gateway publishes no status, so by that rule every export after a shutdown would wait and exit with 3.

@@ -8,4 +8,5 @@
 - **Test:** `administration/retired_site_stores_saves_as_outage_ends.py`, which failed before.
 - **What remains:** it serves its cache while it is cut off, as the brief demands of any gateway. A directory change of the first 10 s of the outage is already queued, and is still sent.
 - **Expected failure for what remains:** `administration/retired_site_sends_directory_change.py`. A directory that was made as the outage began reached another office after the retirement.
-- **Holding that queue** was only reasoned about. The gateway's last status follows it in the same numbered sequence, and the apply function cannot drop a change that its gateway would then count as stored.
+- **Attempt, built and not kept:** holding the queue. A hold on new submissions alone failed the script, since the inbox put is already being retried. With a hold on each retry too, the script passed.
+  But the gateway's last status follows in the same numbered sequence. A connected gateway that was retired then exited after 10.4 s with `context deadline exceeded`, without repeating its retirement in the feed, where a racing status can replace it. Dropping the queue and sending that status as a new writer was not built.

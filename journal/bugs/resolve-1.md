@@ -22,3 +22,4 @@
 - **Test:** `administration/keep_copy_replaces_file_created_at_once.py`, which failed before.
 - **What remains:** the same user's unrelated file within 15 s sends the requests of a save, and counts as one. The saves that are followed by a rename were not run again.
 - **Expected failure for what remains:** `administration/keep_copy_replaces_own_file_created_at_once.py`. Keep copy replaced the same user's unrelated file, after a delete and after a rename.
+- **Attempt, built and not kept:** no longer taking a recreated file for the original, in the resolution and in the replica. The script passed, and `TestResolutionReplacesAnOriginalThatASaveHasCreatedAgain` failed: that is the regression above. Changing the resolution alone fixed only the case of a rename.
