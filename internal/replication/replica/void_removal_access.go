@@ -26,7 +26,11 @@ func (r *Reconciliation) inheritMissedRevocations(directoryID uint64, metadata *
 	ancestors, _ := r.ListPathDirectories(directoryID) // A directory that is not connected to the root passes nothing on.
 	restricted := metadata
 	for _, directory := range slices.Backward(ancestors) {
-		restricted = merge.InheritMissedRevocations(restricted, merge.FindInheritedAccess(directory.GetId(), getDirectory), removalTime, isDirectory)
+		parent := merge.CopyMetadata(merge.FindInheritedAccess(directory.GetId(), getDirectory))
+		parent.AccessChanges = slices.DeleteFunc(slices.Clone(parent.AccessChanges), func(change *record.AccessChange) bool {
+			return change.Site != r.replica.config.Site // Every other site still showed the child.
+		})
+		restricted = merge.InheritMissedRevocations(restricted, parent, removalTime, isDirectory)
 		isRemoved := directory.GetIsRemoved() || r.replica.pending.getPendingRemoval(directory.GetId()) != nil
 		if !isRemoved || merge.IsProtected(directory.GetMetadata().GetSecurityDescriptor()) {
 			break

@@ -52,8 +52,6 @@ type connection struct {
 	negotiated      *negotiation
 	isAuthenticated atomic.Bool
 	logonTimer      *time.Timer
-	// isUnreachable is set before a liveness check ends the connection.
-	isCheckingLiveness, isUnreachable atomic.Bool
 
 	// setupMu serializes SESSION_SETUP.
 	setupMu sync.Mutex
@@ -111,7 +109,7 @@ func (c *connection) readRequests() {
 		x, err := c.readExchange()
 		if err != nil {
 			c.fail(err)
-			c.release(isClientFailure(err) || c.isUnreachable.Load())
+			c.release(isClientFailure(err))
 			return
 		}
 		if err := c.executeExchange(x); err != nil {

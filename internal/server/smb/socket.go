@@ -28,7 +28,6 @@ type socket interface {
 	io.ReadWriteCloser
 	// duplicate returns another descriptor of the TCP connection, which outlives Close.
 	duplicate() (net.Conn, error)
-	getPeerSilence() peerSilence
 }
 
 // selectSocket takes over accepted. The caller holds s.mu.
@@ -60,15 +59,6 @@ func (s polledSocket) duplicate() (net.Conn, error) {
 	}
 	defer file.Close()
 	return net.FileConn(file)
-}
-
-func (s polledSocket) getPeerSilence() peerSilence {
-	if tcp, isTCP := s.Conn.(*net.TCPConn); isTCP {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			return queryPeerSilence(raw)
-		}
-	}
-	return peerSilence{}
 }
 
 // abortWithoutReset is abort for an orderly stop. It waits briefly for the client, because the floating address of a

@@ -163,20 +163,6 @@ func (s *blockingSocket) Close() error {
 
 func (s *blockingSocket) duplicate() (net.Conn, error) { return net.FileConn(s.file) }
 
-func (s *blockingSocket) getPeerSilence() peerSilence { return queryPeerSilence(s.raw) }
-
-func queryPeerSilence(raw syscall.RawConn) (silence peerSilence) {
-	_ = controlDescriptor(raw, func(descriptor int) error { // It fails for a closed socket.
-		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err == nil {
-			silence.duration = time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
-			silence.probeCount = int(info.Probes) + int(info.Retransmits)
-		}
-		return err
-	})
-	return silence
-}
-
 func isRetryable(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
 
 func (d *direction) transfer(socket syscall.RawConn, buffer []byte, flags int) (int, error) {

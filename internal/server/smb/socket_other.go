@@ -5,7 +5,6 @@ package smb
 import (
 	"net"
 	"sync/atomic"
-	"syscall"
 )
 
 func newSocket(accepted net.Conn, _ *atomic.Int32) socket { return polledSocket{accepted} }
@@ -13,5 +12,3 @@ func newSocket(accepted net.Conn, _ *atomic.Int32) socket { return polledSocket{
 func limitUnsentBytes(net.Conn) {}
 
 func setAcknowledgementTimeout(net.Conn) {}
-
-func queryPeerSilence(syscall.RawConn) peerSilence { return peerSilence{} }

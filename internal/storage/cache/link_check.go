@@ -13,12 +13,12 @@ type linkCheckKey struct{}
 
 type linkCheck struct {
 	isLinkSilent func() bool
-	// waitedNanoseconds covers all fetches of the read.
-	waitedNanoseconds atomic.Int64
+	// Both cover all fetches of the read.
+	waitedNanoseconds, silentNanoseconds atomic.Int64
 }
 
 // WithLinkCheck returns a context for one read, which fails once it has waited stallTimeout in total, no content has arrived
-// for stallSilence, and isLinkSilent returns true. That must not block. If it is nil, the result is ctx.
+// for stallSilence, and isLinkSilent returns true and has done so for flappingSilence in total. That must not block. If it is nil, the result is ctx.
 func WithLinkCheck(ctx context.Context, isLinkSilent func() bool) context.Context {
 	if isLinkSilent == nil {
 		return ctx
@@ -34,5 +34,9 @@ func isLinkDown(ctx context.Context, idleTime time.Duration) bool {
 		return false
 	}
 	waited := time.Duration(check.waitedNanoseconds.Add(int64(reachabilityInterval)))
-	return waited >= stallTimeout && idleTime >= stallSilence && check.isLinkSilent()
+	if !check.isLinkSilent() {
+		return false
+	}
+	silence := time.Duration(check.silentNanoseconds.Add(int64(reachabilityInterval)))
+	return waited >= stallTimeout && idleTime >= stallSilence && silence >= flappingSilence
 }

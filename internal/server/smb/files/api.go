@@ -56,13 +56,6 @@ type Connection interface {
 	SendBreak(sessionID uint64, body []byte)
 }
 
-// LivenessChecker is implemented by a Connection that can tell whether its client's host still answers.
-type LivenessChecker interface {
-	// CheckLiveness announces that the session's opens obstruct another client. The connection layer ends each connection
-	// that then stays unreachable. It never blocks and never calls into Server.
-	CheckLiveness()
-}
-
 // Exchange is implemented by the connection layer for the request being executed. Its methods are
 // called on the goroutine that called Execute, with no lock held, and may be called repeatedly.
 type Exchange interface {

@@ -310,9 +310,6 @@ func (c *creation) admitOpen(n *node, o *open, removalCount uint64) wire.Status 
 	if s.evictDisconnected(n, func(other *open) bool { return other.stream == conflicting || o.competesWith(other) }) {
 		return wire.StatusPending
 	}
-	if conflicting != nil { // TCP retransmits an unanswered break ever more rarely, so the check begins before it.
-		n.checkDenierLiveness(o, conflicting, access)
-	}
 	mustWait := s.breakForOpen(n, o, conflicting, isOverwrite, c.hasWaited)
 	if !mustWait && conflicting == nil && c.options&optionDeleteOnClose != 0 && !o.isNamedStream {
 		// A cached handle would keep the file, and its name, in existence.
