@@ -70,6 +70,10 @@ func (u *upload) planStreamTransfer(r *replica.Reconciliation, localChange *reco
 	if isCopy := race.Remote.DocumentID != race.Local.DocumentID; isCopy { // It gets the writes of streams, but not their removals.
 		race.Remote.DocumentID, race.Base.Streams = race.Local.DocumentID, maps.Clone(base.Streams)
 		maps.DeleteFunc(race.Base.Streams, func(name string, _ *record.Stream) bool { return race.Local.Streams[name] == nil })
+		// A copy with another data ID may exist only to keep a stream, even one that is in base.
+		if race.Remote.DataID != race.Local.DataID && replacesUserStream(race) && !isTransient(written.Name) {
+			return nil, u.copyOrphanedStreams(r, localChange, written)
+		}
 	}
 	result := merge.Streams(race, merge.Remote)
 	needsCopy := merge.HasStreamConflict(race) && !isTransient(written.Name)
@@ -115,6 +119,13 @@ func (u *upload) planStreamTransfer(r *replica.Reconciliation, localChange *reco
 			})
 		})
 	}, nil
+}
+
+// replacesUserStream reports whether race.Local has written a user's named stream that race.Remote has with other bytes.
+func replacesUserStream(race merge.Race) bool {
+	race.Base.Streams = maps.Clone(race.Base.Streams)
+	maps.DeleteFunc(race.Base.Streams, func(name string, base *record.Stream) bool { return race.Local.Streams[name].GetWriteId() != base.WriteId })
+	return merge.HasStreamConflict(race)
 }
 
 // copyOrphanedStreams stages a conflict copy of written, unless localChange is a rename that will be undone.
