@@ -6,3 +6,7 @@
   That leaves acknowledged saves on one disk for minutes after any large copy, which risks more than the order does.
 - **Not tried:** Embedding each put's predecessors in it. [The first design](../directory-order.md#fences) did so in bulk, for 44% of the uploader's processor time.
 - **Test:** `feed/bulk_saves_appear_out_of_order.py`, an expected failure.
+
+## Built and not kept
+
+Serial puts in bulk during a change's first 15 s. The script passed, with empty listings, but `directory_order.txt` failed as before: 230 and 293 of 300 files were unstored.

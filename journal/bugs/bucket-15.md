@@ -23,3 +23,7 @@
 - **Cost:** One listing and one read per site at each start. After a repair, status objects from the other side of the fork have to be deleted.
 - **Failed attempt:** A last status object at each stop. The expected failure kills its gateway, so it still failed.
 - **Remains:** Batches of the last minute, and a sequencer, a new gateway or one that returns from an outage without a restart.
+
+## Built and not kept
+
+Each append also puts its sequence in a witness object, which a start compares with the feed. The expected failure passed, but the second put made `TestOrderedBurstStaysFreshOnASlowStore` miss its limit. A put in the background was not tried.

@@ -8,3 +8,7 @@
 - **Cost:** A document that another office changed and then renamed is unreadable in an outage until its new version is fetched. It cannot be told from a temporary file with an unknown name,
   which `outages/outage_serves_partial_file_of_unrelated_name.py` shows.
 - **Narrowed:** The cached version follows the rename if another device wrote the next one, or a save by temporary file replaced it. With one author who saves in place it [stays open](../outage-reads.md#renamed-files).
+
+## Built and not kept
+
+One author's earlier version is carried if it has 90% of the new size. The script passed, and three variants with a nearly whole temporary file showed no harm, for a reason that was not traced. A size does not show that a file is whole, so it is a guess. Rules on `previous_names` and `line_id` did not pass the script.

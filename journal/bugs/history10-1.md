@@ -9,3 +9,7 @@
 - **Cost:** That user causes one notice. The version is retained for 400 days. It is not marked as possibly overwritten, which "another office's tag is no new version" in `evidence.txt` forbids.
 - **Limit:** A stream has no author. So there is no notice if a save of the data or a rename has followed its write, as when a save keeps a backup, or if the same user wrote it on another device.
 - **Tests:** `TestSaveOrDeleteThatDropsAnUnreadStreamIsReported` and `streams/save_discards_unread_stream.py`, which failed without the fix, and `TestChangeThatKeepsAStreamOrHadNoEarlierVersionIsNotReported`.
+
+## Built and not kept
+
+A notice for any dropped stream of which the device had other bytes. The remaining case passed, but a sole user got a false notice for her own stream after a save through a temporary file, because of [history10-8](history10-8.md). Expected failure: `streams/save_after_rename_discards_unread_stream.py`.

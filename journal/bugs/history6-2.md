@@ -7,3 +7,7 @@
 - **Limit:** A backup that df049876 wrote has no such identity.
 - **Tests:** `TestRestoredPairWaitsForTheStore` and `pairs/restored_pair_serves_old_version_in_outage.py`.
 - **Expected failure:** `pairs/block_images_serve_old_version_in_outage.py`, with the cause of [restore-1](restore-1.md).
+
+## Built and not kept
+
+That of [restore-1](restore-1.md#built-and-not-kept). The script passed, with the same cost.

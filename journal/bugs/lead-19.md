@@ -7,3 +7,7 @@
 - **Remains:** Racing renames of one file still leave it under both names. Their number was not measured.
 - **Test:** `TestTagOfAFileThatIsRenamedBackFollowsARacingRename`, which failed in 10 of 10 runs without the fix.
 - **Expected failure for what is open:** `renames/racing_rename_chains_duplicate_file.py`.
+
+## Built and not kept
+
+The site whose rename is stored second deletes its destination, if the other has the same document and bytes. The expected failure passed, but scenarios in `identity.txt` that require both names failed, and a user's new name disappears without a notice.

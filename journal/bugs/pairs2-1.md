@@ -9,3 +9,7 @@
 - **Second fix:** `pair-state` now records the withdrawn claim, so a restarted standby withdraws it too. It costs one write of that file. Test: `TestRestartedStandbyWithdrawsItsLateClaim`.
   A standby that never returns still leaves its primary to `--force`, since the primary cannot know that it has not served.
 - **Expected failure:** `pairs/lost_standby_leaves_late_claim.py`.
+
+## Built and not kept
+
+A primary that does not hear its peer ignores a recorded claim. The script passed, but `TestPrimaryWithASlowStoreNoticesItsSuccessor` then had two primaries, and three more tests failed. Limited to a primary that already serves alone, it did not pass the script.

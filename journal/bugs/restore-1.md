@@ -11,3 +11,7 @@
 - **Limit:** An image at block level, or a file system without birth times, still looks like a crash. A virtual machine's generation ID is not used.
   Also undetected: a backup made under 9e351ba, which has no run record, and a restore that skips the run's file and either writes in place or sets no modification times (`rsync --inplace`).
 - **Expected failure:** `restore/block_image_serves_old_version_in_outage.py`. The restored disk has the bytes of a clean stop, after which the brief demands an answer without the store.
+
+## Built and not kept
+
+Every start after an orderly stop or a reboot creates `restored-copy`. The script passed, but only because the office stayed closed for all 60 s of the outage. An ordinary restart meets the same condition, which breaks P5.

@@ -13,3 +13,7 @@
 - **Cost:** It appears up to 2 s later.
 - **Remains:** A save that deletes first. `directories/package_save_that_deletes_first_appears_in_steps.py` is an expected failure.
 - **Test:** `TestSwapOfPackageAppearsWhole`, which failed without the fix.
+
+## Built and not kept
+
+Deletes in a package wait 2 s, and its removal first moves it aside, as a swap does. The expected failure and the scenarios of swaps and directories passed. It rests on a timer and a name, and changes how every removal of a package races with other sites, which no tester had time to examine.

@@ -54,3 +54,10 @@ func TestChangeThatKeepsAStreamOrHadNoEarlierVersionIsNotReported(t *testing.T) 
 		})
 	}
 }
+
+// This is an expected failure, as in open_bugs_test.go.
+func TestSaveThatDropsAnUnreadStreamAfterARenameIsReported(t *testing.T) {
+	runOpenScript(t, nil, `repeat 1 A write f.dwg v1; A write f.dwg:notes base; sync; B.colleague read f.dwg:notes; B.colleague write f.dwg:notes theirs; sync
+		repeat 1 $trigger; sync; wait 1m; A save truncate f.dwg v2; sync; wait 1m
+		reports => POSSIBLY_OVERWRITTEN`, "A read f.dwg; A rename f.dwg g.dwg; sync; A rename g.dwg f.dwg", "A read f.dwg")
+}
