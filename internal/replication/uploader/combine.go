@@ -124,7 +124,9 @@ func (u *upload) planStreamTransfer(r *replica.Reconciliation, localChange *reco
 // replacesUserStream reports whether race.Local has written a user's named stream that race.Remote has with other bytes.
 func replacesUserStream(race merge.Race) bool {
 	race.Base.Streams = maps.Clone(race.Base.Streams)
-	maps.DeleteFunc(race.Base.Streams, func(name string, base *record.Stream) bool { return race.Local.Streams[name].GetWriteId() != base.WriteId })
+	maps.DeleteFunc(race.Base.Streams, func(name string, base *record.Stream) bool {
+		return race.Local.Streams[name].GetWriteId() != base.WriteId
+	})
 	return merge.HasStreamConflict(race)
 }
 
