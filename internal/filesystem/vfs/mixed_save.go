@@ -33,7 +33,14 @@ func (h *fileHandle) keepMixedSaves(ctx context.Context) error {
 			return err
 		}
 	}
-	return h.volume.sync(ctx)
+	if err := h.volume.sync(ctx); err != nil {
+		return err
+	}
+	s.stream.execute(func() openfile.Effects {
+		s.state.ConfirmMixedSaves()
+		return nil
+	})
+	return nil
 }
 
 // keepUnrebasedPatch covers a stale patch through a handle that has locked or read. Its bytes may depend on the current
