@@ -17,3 +17,5 @@
 - **Cost of the notices:** A sole program that loads again after a failed save gets one too, if its content shows nothing. That failed `TestPairLosesNoSave` in one of three full runs.
   Removing the notice was tried, and fails the scenario in which another program's save that was read is replaced.
 - **Fifth fix:** The remaining whole saves get [a notice that is listed apart](../unproven-saves.md), and so does the sole program that loads twice. The missing copy remains.
+- **Third attempt at a copy, undone:** A copy for the second save after repeated loads, if the device holds no lock file or handle and has not read its first save. The script passed.
+  But 17 scenarios of the files on stale saves and kept evidence failed, among them "offices that take turns get no copy" for Word, Excel, Revit and AutoCAD.

@@ -9,3 +9,5 @@
   `open_files/machine_crash_after_delete_is_reported.py` and `TestDeleteIsReportedOnlyIfConnectionIsLostDirectlyAfterIt` failed before.
 - **Tried and undone:** The same report after an orderly close of the socket without a logoff. The desktop matrix ends its deliberate deletes that way, and got 27 needless reports.
   `open_files/client_crash_after_delete_is_not_reported.py` sends those requests, and stays an expected failure.
+- **Second attempt, undone:** After an orderly close, an unproven save in place of that report, since those are listed apart. The script passed.
+  But 2 of 8 cells of the desktop matrix with deletes (`outage-delete-after-reading`) got a needless report, against none. It also left the file without a name.

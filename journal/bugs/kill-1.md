@@ -10,3 +10,5 @@
   A prototype that closed unreclaimed persistent handles 1 s after their client's return did not change the script's result. Why not was not found out.
 - **Second fix:** A cache with a writable open that sends no write for 10 s loses handle caching, so it cannot hold a closed save for longer (`cached_write_and_close_have_no_timeout.py`).
   Saved appends extend that by 10 s at a time, so an active log keeps its cached handle.
+- **Second attempt, undone:** Saving each Linux write in place before its reply, as for a log. The script passed. But `linux_deferred_close_publishes_half_save.py` failed: the other office got a file with half of each version.
+  Four tests of lost handles failed too, such as `TestSecondOpenCannotSendCachedWritesOfLostHandle`.
