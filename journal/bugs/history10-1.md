@@ -13,3 +13,7 @@
 ## Built and not kept
 
 A notice for any dropped stream of which the device had other bytes. The remaining case passed, but a sole user got a false notice for her own stream after a save through a temporary file, because of [history10-8](history10-8.md). Expected failure: `streams/save_after_rename_discards_unread_stream.py`.
+
+## The desktop matrix
+
+Its cells `colleague-only-tags` demanded no entry, and did not look at the tag, which most of the applications remove. They now demand one notice if the tag is in no file, and none otherwise.

@@ -41,6 +41,8 @@ type cell struct {
 	result   CellResult
 
 	hasAppliedFaults bool
+	// isTagRemoved means that a colleague's tag is in no file after a save.
+	isTagRemoved bool
 
 	// savedEdits holds every edit that was saved.
 	savedEdits editSet

@@ -41,6 +41,8 @@ func TestCountFailures(t *testing.T) {
 		{retained, expectNoConflict, Counts{MissingCopies: 1}},
 		{retained, expectRetained, Counts{}},
 		{copied, expectCopy, Counts{NeedlessCopies: 1}},
+		{outcome{isTagRemoved: true}, expectNoConflict, Counts{LostEdits: 1}},
+		{outcome{isTagRemoved: true, noticeCount: 3}, expectNoConflict, Counts{NeedlessReports: 1, Notices: 2}},
 		{copied, expectRetained, Counts{NeedlessCopies: 2, NeedlessReports: 1}},
 		{copied, expectNoConflict, Counts{NeedlessCopies: 2, NeedlessReports: 1}},
 	} {

@@ -82,11 +82,28 @@ func (d *device) scanDocument() editSet {
 	return d.readPrefix(file, 100)
 }
 
+const tagStreamSuffix = ":tags"
+
 // tagDocument writes a named stream of the cell's document, and waits until every site has it.
 func (d *device) tagDocument() {
-	streamPath := d.cell.filePath + ":tags"
+	streamPath := d.cell.filePath + tagStreamSuffix
 	d.cell.check(d.share.WriteFile(streamPath, []byte(d.user), 0o666))
 	d.cell.waitForContent(streamPath, []byte(d.user))
+}
+
+// findTag reports whether the cell's document, or another file in its directory, has the stream of tagDocument.
+func (d *device) findTag() bool {
+	directory := path.Dir(d.cell.filePath)
+	entries, err := d.share.ReadDir(directory)
+	d.cell.check(err)
+	for _, entry := range entries {
+		_, err := d.share.ReadFile(path.Join(directory, entry.Name()) + tagStreamSuffix)
+		if err == nil {
+			return true
+		}
+		d.cell.check(ignoreNotFound(err))
+	}
+	return false
 }
 
 // rawHandle is a handle on a message-level connection, for the requests that go-smb2 cannot send.

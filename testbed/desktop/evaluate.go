@@ -41,12 +41,19 @@ type outcome struct {
 	copyCount, reportCount, noticeCount int
 	// unprovenCount counts the notices that only `conflicts --auxiliary` lists. They excuse no missing copy.
 	unprovenCount int
+	// isTagRemoved means that a colleague's tag is in no file. That is a lost edit unless it has a listed notice.
+	isTagRemoved bool
 }
 
 // countFailures compares actual with expected. maxCopyCount applies if expected permits copies, and maxNoticeCount if not.
 func countFailures(actual outcome, expected expectation, maxCopyCount, maxNoticeCount int) Counts {
 	absentEdits := actual.savedEdits &^ actual.editsInFiles
 	counts := Counts{Cells: 1, LostEdits: bits.OnesCount16(uint16(absentEdits &^ actual.retainedEdits))}
+	if actual.isTagRemoved && actual.noticeCount == 0 {
+		counts.LostEdits++
+	} else if actual.isTagRemoved {
+		maxNoticeCount++
+	}
 	isUnreported := expected == expectCopyOrRetained && actual.noticeCount == 0
 	if needsFiles := expected == expectCopy || expected == expectNoConflict || isUnreported; needsFiles && absentEdits&^actual.replacedEdits != 0 {
 		counts.MissingCopies = 1
@@ -128,7 +135,7 @@ func (c *cell) getExpectation() expectation {
 }
 
 func (c *cell) evaluate(conflicts []api.Conflict) {
-	actual := outcome{savedEdits: c.savedEdits &^ c.revocableEdits, replacedEdits: c.replacedEdits}
+	actual := outcome{savedEdits: c.savedEdits &^ c.revocableEdits, replacedEdits: c.replacedEdits, isTagRemoved: c.isTagRemoved}
 	files := c.waitForEqualTrees()
 	for _, filePath := range slices.Sorted(maps.Keys(files)) {
 		actual.editsInFiles |= files[filePath]

@@ -130,7 +130,10 @@ var turnBehaviors = []behavior{
 		stale.close().filePath = path.Join(path.Dir(c.filePath), "option B"+c.application.extension)
 		c.documentPaths[stale.filePath] = true
 	})},
-	{name: "colleague-only-tags", expected: expectNoConflict, run: newSoleEditor(func(c *cell, _ *editor) { c.connect(bob, otherSite).tagDocument() })},
+	{name: "colleague-only-tags", expected: expectNoConflict, run: func(c *cell) {
+		newSoleEditor(func(c *cell, _ *editor) { c.connect(bob, otherSite).tagDocument() })(c)
+		c.isTagRemoved = !c.connect(carol, homeSite).findTag()
+	}},
 	{name: "colleague-only-views", expected: expectNoConflict, run: newSoleEditor(func(c *cell, _ *editor) { c.connect(bob, otherSite).openDocument().close() })},
 	{name: "colleague-saves-unchanged", expected: expectNoConflict, run: newStaleSaveAfter(func(c *cell, _ *editor) { c.connect(bob, otherSite).openDocument().save().close() }, doNothing)},
 	{name: "sole-editor-travels", expected: expectNoConflict, run: newSoleEditor(func(_ *cell, sole *editor) { sole.reconnectAs(sole.relocate(thirdSite)) })},
