@@ -12,3 +12,5 @@
   The gateway still exits, and recovers as after a kill, if the kernel has dropped those bytes, or at the sync of a directory.
   `TestFullDiskAtALogWriteOrSyncCausesNoPanic` failed without the fix, as an expected failure, and `TestSyncThatSucceedsAfterAFullDiskHasStoredEveryByte` models the page cache. No real file system was run.
 - **Not reproduced:** The exit of a protected primary did not reproduce in one run with a full tmpfs and 500 remote saves: the member lost its role, and was still running after 60 s.
+- **Second run:** With a program that also took the reserve, the primary gave up its role 5 s later, the standby served, and the process still ran after 20 s.
+  By the code, it exits only if the write's retry precedes that transition, which came 22 ms earlier. A script cannot choose the order, so there is no expected failure.

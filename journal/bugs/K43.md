@@ -8,3 +8,4 @@
 - **Cost:** A few more reads for each name that is in a race after a restart.
 - **Later fix:** Only conflict copies count towards the 32 versions, which bound the reads for a busy file. A user's edits of a copy count towards 1,024, as at the save's own name. `damage/old_disk_restores_often_edited_copy.py` passes.
 - **Limit:** A save that the collector has deleted, or that is beyond those bounds, cannot be recognized and is kept again.
+- **Expected failure for what remains:** `damage/old_disk_restores_collected_file.py`. A deleted conflict copy did not return in one run, in which `gc` retained it.

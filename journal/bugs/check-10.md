@@ -7,3 +7,4 @@
 - **First version:** It did not ask for the heartbeats. An idle gateway then served the old version although a reachable store failed only that content, which `fallback.txt` in the scenarios showed.
 - **Remains:** With a sequencer that answers, or none at all, the open still waits until the store has been silent for 3 s.
 - **Test:** `TestOpenGetsTheCachedVersionWithin5SecondsIfTheSilenceStartsLate`, in which three of four cases took 5.3 to 6.8 s.
+- **Expected failure for what remains:** `outages/cached_open_without_heartbeats_is_late.py`.

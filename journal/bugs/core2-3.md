@@ -16,3 +16,4 @@
 - **Cost:** up to about 500 bytes in a status, and one more status when an error begins.
 - **Test:** `restore/later_clock_error_misleads_restore.py`, which failed before, and `TestOnlyAProvenClockErrorStartsAPeriod`.
 - **What remains:** an error that begins and ends while its office is cut off, or between two comparisons, leaves no evidence anywhere.
+- **Expected failure for what remains:** `restore/clock_error_in_outage_misleads_restore.py`.

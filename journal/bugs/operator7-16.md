@@ -7,3 +7,4 @@
 - **Cost:** an interrupted run takes up to 5 s longer to exit.
 - **Test:** `collection/failed_gc_hides_versions.py`, which failed before.
 - **What remains:** a killed run withdraws nothing.
+- **Expected failure for what remains:** `collection/killed_gc_hides_versions.py`.

@@ -8,3 +8,4 @@
 - **Test:** `backup/backup_lacks_undeleted_key.py`, which failed before.
 - **Limit:** a key that is deleted and undeleted again, both within one backup, leaves no trace in either listing.
 - **First attempt:** `begin-backup` made that listing, so the script had to read the backup before it. `backup/backup_under_load_beside_gc.py` failed, since it takes that first request for the instant.
+- **Expected failure for what remains:** `backup/backup_lacks_briefly_deleted_key.py`.

@@ -6,3 +6,4 @@
 - **Fix:** The uploader holds a tombstone whose undo waits for disk space (`holdForUndo`).
 - **Test:** "a delete is not stored while its undo waits for disk space" in `recreate.txt`, which failed in 3 of 8 cases without the fix. The seed passes too, but its schedule has changed.
 - **Limit:** The tombstone is not held if another change waits for it, or if the full disk delays the start-up check by over 10 s, because only uploads may free the space.
+- **No expected failure:** With a save of another file after the delete, the scenario of this fix left the name missing at another site in 24 of 30 runs. Two variants did so in 27 and 17 of 30.

@@ -6,3 +6,4 @@
 - **Fix:** An alias is void once the index has a directory with its ID (`getMergeTarget`). That also repairs an office that has such an alias.
 - **Test:** `split_aliases_two_directories.py`.
 - **Cost and limits:** One cached read of the index for each use of an alias. Files that both members held can end up in both directories.
+- **Expected failure for what remains:** `pairs/split_leaves_file_in_two_directories.py`.

@@ -6,3 +6,4 @@
 - **Fix:** a multiple of 256 bytes at offset 0 that ends before the end of the file is no append. With 4,096 the script passed, but not the seed, whose pages have 256 bytes.
 - **Cost:** none measured. A rewrite in other units is still taken for appends while it is within 8 KiB of the end.
 - **Test:** `linux_client/small_log_rewrite_shows_first_page.py`, which failed before.
+- **Expected failure for what remains:** `linux_client/small_log_rewrite_shows_unaligned_write.py`.

@@ -7,3 +7,4 @@
 - **Fix:** 0dbbe24e had already let the rest replace a first part that has another site's version, without a test. With only that condition added to debdab3, the seed passes.
 - **Test:** `TestRepeatedVersionOfAnotherSiteKeepsOneCopy`, which leaves both copies without the condition.
 - **Limit:** The duplicate is visible until the rest is stored.
+- **Expected failure for what remains:** `conflicts/waiting_queue_shows_duplicate_copy.py`.

@@ -16,3 +16,4 @@
 - **Cost:** one more listing of the bucket, and two manifests in memory, of 16 bytes for each key.
 - **Test:** `object_store/kms_backup_skips_rollback_with_equal_time.py`, which failed before.
 - **What remains:** by the code, such a rollback is still missed for a key with a newline, or if it happened during the previous backup, which reported it.
+- **Expected failure for what remains:** `object_store/kms_backup_skips_rollback_during_previous_backup.py`. The second backup exited with 0, and the restored file had the rolled-back bytes. A key with a newline was not run.

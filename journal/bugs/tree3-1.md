@@ -13,3 +13,4 @@
 - **Tests:** `directories/late_removal_of_swapped_directory_restores_files.py` failed without the fix. `TestMoveAndDeleteOfATreeEndWithWhatTheMoverHad` has the case too.
 - **A rare test failure:** The first fix waited without end for a removal behind a large upload, so `TestRemovalBehindALongUploadDelaysNoSave` saw the sites idle just before the restore, in 1 of 100 runs. That wait now ends after 4 s, and 300 runs passed.
 - **No expected failure:** The scenario `A partition; A rename p q; wait 3s; A delete-tree q; B delete-tree p; wait 15s; A heal`, on a shared `p` with a file and an empty directory, brought `q/` back in 6 of 12 runs. No variant with other delays, latencies, refused puts, a partition after the first put or a restart showed it in more.
+  Of about 20 more variants, the best brought `q/e/` back in 9 of 12 runs: `A partition; A rename p q; B delete-tree p; wait 15s; A latency 2s; A heal; wait 6s; A delete-tree q`. With 12 s instead of 6 s, the file came back too, in 9 of 12 runs, which were not traced.
