@@ -25,7 +25,7 @@ func (s *simulation) checkSMBEnd(devices []*device, names []string) error {
 	for _, d := range devices {
 		for _, name := range names {
 			_, err := d.startProgram().load(name)
-			if smbclient.IsBlockedByHandle(err) { // That may be of a crashed device, whose connection has not timed out yet.
+			if s.options.HasExtendedWorkload && smbclient.IsBlockedByHandle(err) { // That may be of a crashed device, whose connection has not timed out yet.
 				s.scheduler.Sleep(silentClientTimeout)
 				_, err = d.startProgram().load(name)
 			}
