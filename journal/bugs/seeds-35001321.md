@@ -7,8 +7,8 @@
 - **Cost:** at most one report for each session. Needless notices in all interleavings of the model rose from 261 to 291, with the other changes since df049876.
 - **Test:** `TestUnflushedSaveThatColleagueOverwritesAfterTwoLoadsIsKept`, and a case of `TestRules`.
 - **Second fix:** the same holds if the reading device has unflushed writes of its own, and had read through that handle. Counting a load through another handle too failed the case `whole rewrites in turn are not reported`. Needless notices in the 3,780 cases of `turns` rose from 696 to 740. Another case of `TestRules` has a mutation.
-- **Fix of a double report:** Beside an append, both closes reported the same content. A close now records that it has durably kept another session's unflushed content, and that session omits it until its next change. A restart between the closes forgets that, and gives two reports.
-  `open_files/unflushed_save_beside_append_is_not_reported_once.py` failed before. `TestConfirmationOfMixedSavesOmitsOnlyDuplicates` checks 20,000 seeded cases against the behavior without that record.
+- **A double report, tried and undone (79b33176):** Beside an append, both closes report the same content. A session then omitted what a colleague's close had kept, but that lost the content if the first report was dismissed meanwhile ([late5-1](late5-1.md)).
+  `open_files/unflushed_save_beside_append_is_not_reported_once.py` is the expected failure.
 - **Third fix:** A load through another handle now counts while the device's own unflushed writes cover at most half of the file. Needless notices in `turns` rose from 740 to 744. A case of `TestRules` failed without it.
 - **Remains:** A device that had itself rewritten the file, unflushed, sends the requests of `whole rewrites in turn are not reported`.
 - **Expected failure for what is open:** `open_files/unflushed_save_between_two_rewrites_is_not_reported.py`.

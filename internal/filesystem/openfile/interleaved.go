@@ -242,21 +242,7 @@ func (s *Session) ListMixedSaves() (saves []Replaced) {
 			saves = append(saves, Replaced{Content: r.content, Size: r.end.size, Author: r.author, IsAmbiguous: true})
 		}
 	}
-	return slices.DeleteFunc(saves, func(save Replaced) bool { return save.Content == s.isolated.content && s.keptCounter == s.counter })
-}
-
-// ConfirmMixedSaves follows once all results of ListMixedSaves are durable. If one equals the unflushed Content of an open
-// session, that session's ListMixedSaves omits its own content until its next change.
-func (s *Session) ConfirmMixedSaves() {
-	for _, r := range s.isolated.overwritten {
-		author := r.author
-		if author == nil || !author.IsDirty() || author.isolated.content != 0 {
-			continue
-		}
-		if written := author.written; r.end == written.end && slices.Equal(r.vector, written.vector) {
-			author.keptCounter = author.counter
-		}
-	}
+	return saves
 }
 
 // findOvertakingSave returns the head, in a state that merges with the view, if it is a closed save that has displaced

@@ -59,8 +59,6 @@ func (c contentStore) apply(effects Effects) {
 
 // modelFile is the least that a caller of this package does. A block is one byte.
 type modelFile struct {
-	// skipsConfirmation omits the calls of ConfirmMixedSaves.
-	skipsConfirmation bool
 	contentStore
 	// streams has the first head and the remote one, if any. The head of current has the name.
 	streams  []*Stream
@@ -177,9 +175,6 @@ func (f *modelFile) applyRequest(d *modelDevice, kind interleaving.Kind, r Range
 		}
 		for _, mixed := range s.ListMixedSaves() {
 			f.finished.Reported = append(f.finished.Reported, f.get(mixed.Content))
-		}
-		if !f.skipsConfirmation {
-			s.ConfirmMixedSaves()
 		}
 		f.apply(s.Close())
 	}

@@ -25,8 +25,6 @@ type Session struct {
 	accepted rangeSet
 	// counter is that of the last write, and flushedCounter that of the last flushed one.
 	counter, flushedCounter uint64
-	// keptCounter is 0, or the value of counter when the close of another session durably kept Content.
-	keptCounter uint64
 	// isLost means that the session has ended with unflushed writes.
 	isLost bool
 	// isCounterPrivate means that no other state includes the last write, so that the next can share its writeID.

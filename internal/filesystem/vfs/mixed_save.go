@@ -33,14 +33,7 @@ func (h *fileHandle) keepMixedSaves(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := h.volume.sync(ctx); err != nil {
-		return err
-	}
-	s.stream.execute(func() openfile.Effects {
-		s.state.ConfirmMixedSaves()
-		return nil
-	})
-	return nil
+	return h.volume.sync(ctx)
 }
 
 // keepUnrebasedPatch covers a stale patch through a handle that has locked or read. Its bytes may depend on the current

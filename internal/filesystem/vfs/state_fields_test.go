@@ -75,7 +75,6 @@ var stateFields = map[string]statefields.Fields{
 	"openfile.Session": {
 		Recorded: "Owner stream number written view overlay overlaid beforeOverlay unread counter flushedCounter isLost isCounterPrivate readVector hasRead " +
 			"accepted hasReadFirst hasReadView hasReadSinceMerge hasReadBeforeMerge hasLocked queriedSize hasQueriedSize blindTruncation lacksHeader emptiedBy refusal isolated",
-		Reset: "keptCounter", // A content may then be reported twice.
 	},
 	"openfile.version":         {Recorded: "state content"},
 	"openfile.state":           {Recorded: "vector writes end"},
