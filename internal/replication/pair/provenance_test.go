@@ -59,6 +59,7 @@ func TestEpochContinuesOnAtMostOneMember(t *testing.T) {
 			b.isStoreCut.Store(true)
 			time.Sleep(2 * healthDelay)
 			b.isPeerCut.Store(true)
+			time.Sleep(2 * heartbeatInterval) // A last heartbeat could still announce the store's return, which ends the epoch.
 			b.isStoreCut.Store(false)
 			b.waitUntilServing(t)
 		}},
@@ -74,4 +75,17 @@ func TestEpochContinuesOnAtMostOneMember(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The standby's last heartbeat may or may not announce that its outage has ended.
+func TestStandbyThatRegainsTheStoreAtTheSplitContinuesNoEpoch(t *testing.T) {
+	runProtectedPair(t, func(t *testing.T, a, b *testMember) {
+		epoch := a.waitUntilServing(t).Continuity.GetEpoch()
+		a.isStoreCut.Store(true)
+		b.isStoreCut.Store(true)
+		time.Sleep(2 * healthDelay)
+		b.isPeerCut.Store(true)
+		b.isStoreCut.Store(false)
+		require.NotEqual(t, epoch, b.waitUntilServing(t).Continuity.GetEpoch())
+	})
 }
