@@ -183,6 +183,9 @@ func (s *Service) GetTransfers(ctx context.Context, _ api.Empty) (api.Transfers,
 	if transfers.PendingCount == 0 {
 		transfers.PendingCount = flushed.ReleasedCount
 	}
+	if reviewCount > 0 { // The copy or notice for an earlier save has no ID yet.
+		transfers.OldestChangeID, transfers.NewestChangeID = 0, 0
+	}
 	// Changes from before a new index or a takeover, and saves whose check may still need their bytes, are the oldest and have no ID.
 	if isRepublishing || s.site.IsInheritanceUnrecorded() || s.site.Cache.HasOverdueCheck() {
 		transfers.PendingCount, transfers.OldestChangeID, transfers.NewestChangeID = transfers.PendingCount+1, 0, 0
