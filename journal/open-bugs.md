@@ -11,18 +11,12 @@ This page has what is known of the bugs without a script, and the leads. Where i
 | K15 | 2 | Uploads stall for seconds while a store node is cut off, so a lost disk takes more saves. | Not reproduced: in six partitions of 9 s, two of each of three nodes, the slowest of 366 saves was stored in 1.2 s. In ten more, with four sites at 28 saves/s on two shared cores, the slowest of 611 probes appeared in 1.8 s |
 | K39 | 2 | Many whole reads of one file of over 100 MB slow a gateway's saves. | Not attempted. It needs 2.3 GiB/s of reads and saturated processors |
 | [K45](bugs/K45.md) | 2 | The stand-in store can lose an object with two disks. | It is a limit of the testbed, which no deployment uses |
-| [simulation-1 and simulation-3](bugs/simulation-1.md) | 2 | A Mac's reader gets a mix after a save in its own office, or a conflict copy holds only the start of a save. | Only simulated clients have shown them |
 | [core5-9](bugs/core5-9.md) | 2 | After a primary was killed, another office briefly showed a save's backup file before the earlier save of the document. | It was seen once, and reproduced only with a new client GUID |
 | [other-6](bugs/other-6.md) | 2 | In the 1,000-fault check, a few reads find a file missing, and a few saves get a needless or duplicate copy. | The last three runs had no missing file, three needless copies (see [check-7](bugs/check-7.md)) and one duplicate, which were not traced |
-| [order-3](store-throttling.md#a-race-in-a-group-order-2) | 3 | With 2 s for each store request, a client whose saves keep backups has them appear up to 45 s after their acknowledgement. | It was measured on a virtual clock, like `TestOrderedSavesStayFreshOnASlowStore` with the style `autocad` at 0.25 saves/s |
 | [check-8](bugs/check-8.md) | 3 | Under overload, a temporary file got two copies, one with the wrong site's name. | It was seen once. The copies of the rolling upgrade had a cause that is fixed |
 | [desktop-1](bugs/desktop-1.md) | 3 | An editor who moves to another office gets a needless report. | Only the full desktop matrix shows it, and not in every run |
 | [check-5](bugs/check-5.md) | 2 | In overloaded runs with pairs, editors of busy files have no save acknowledged for 5 minutes. | The 1,000-fault check with pairs on 8 cores. Each restart keeps the share closed for up to 20 s for contested files |
 | K14 | 3 | Beside bulk traffic, saves took over 30 s to appear. | It needs saturated processors, and the link emulator is the suspect |
-| [K28](bugs/K28.md) | 3 | Without a relay, a very large file can take over 30 s to reach another office. Partly fixed. | A test would measure the machine's speed |
-| [K32](bugs/K32.md) | 3 | Hanging reads of intents delay changes once, by 10 s for each 64. Partly fixed. | The delay was calculated and never seen |
-| [prefetch-1](browsing.md#headers-and-scans) | 3 | A crawler subscribes its office to the files that it reads before it counts as scanning. | It is a threshold, which a scenario crosses |
-| [notices-1](bugs/notices-1.md) | 3 | A file that one user saved twice gets an unproven save unless its content proves the second. | A scenario expects that notice |
 | [turns-2](unpacked-content.md#results) | 3 | Taking turns made copies in 120 of 800 handoffs of formats that unpack. | It needs the real applications |
 | [scale-1](bugs/scale-1.md) | 3 | After the rename of a tree under load, a site has one unexpected file. | It was seen once, and 40 reruns did not repeat it |
 

@@ -1,7 +1,8 @@
-# flake-13: a test of a pair's epoch failed in 3% of its runs
+# flake-13: `doctor` took one reset connection for an error
 
-- **Found by:** `make test` on 2 cores. The case was `standby regains the store as it loses the primary` of `TestEpochContinuesOnAtMostOneMember`.
-- **Cause:** the test cut the link and restored the store at one instant, and a read that is already waiting delivers one more heartbeat. If that one announced the store's return, the primary ended its epoch.
-  That is the safe result, since the standby might then continue it, but the case demands that the primary does.
-- **Fix:** the store returns two heartbeats after the cut. The product is unchanged. 10 of 300 runs failed before, and 0 of 500 after.
-- **Test:** `TestStandbyThatRegainsTheStoreAtTheSplitContinuesNoEpoch` keeps the old timing, and its demand on the standby.
+- **Found by:** a full run of the checks under load.
+- **Showed as:** `TestInstalledProgramRunsTheMainJob` failed once: MinIO reset the connection of the delete in the check of permissions. Why it did is unknown.
+- **Cause:** `doctor` sent that request once, and the HTTP client repeats only reads.
+- **Fix:** its put and its delete are repeated once if they get no answer.
+- **Cost:** none.
+- **Test:** `TestOneResetConnectionIsNoProblem`, which fails without the repeat.
