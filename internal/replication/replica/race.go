@@ -25,10 +25,6 @@ func FindRace(queue []*record.Change, entry *record.Entry) (race merge.Race, exi
 	first := queue[0].GetFile()
 	race = NewRace(&record.Version{SaveId: first.BaseSaveId, DataId: first.BaseDataId, Streams: first.BaseStreams}, local, head)
 	race.Local.KeepsRenameSource = EndsWithRenameSource(queue)
-	// The journal of a restored disk can lack an attempt, so another file at the name may follow a stored removal.
-	if dataID, exists := FindUndoneRename(queue); exists && race.Remote.DocumentID == race.Local.DocumentID {
-		race.Local.UneditedDataIDs, race.Local.IsConfirmation = []uint64{dataID}, true
-	}
 	if shared := FindSharedDraft(queue, head); shared != nil {
 		race.Base = describeState(shared)
 	} else if dataID := FindSharedDraftData(queue, head); dataID != 0 {

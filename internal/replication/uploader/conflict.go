@@ -93,7 +93,7 @@ func (u *upload) planRace(r *replica.Reconciliation, queue []*record.Change, isR
 	}
 	// Equal bytes count as one file only if no earlier change of queue has to be stored first.
 	race.HasEqualContent = isReady && namespace.HaveSameContent(local, head)
-	race.Local.UneditedDataIDs = slices.Concat(race.Local.UneditedDataIDs, replica.ListUneditedDataIDs(last, local.Content.GetHash()))
+	race.Local.UneditedDataIDs = replica.ListUneditedDataIDs(last, local.Content.GetHash())
 	result := merge.Content(race)
 	// If this save was the head before, repeating it would hide the later versions from the saves that are based on it.
 	if race.HasEqualContent && r.WasReplayed(queue[0].Id) && u.isHistoryIncomplete {

@@ -197,9 +197,6 @@ func (b *entryBuilder) build(ctx context.Context, head *record.Version, changes 
 	switch history := b.header.History; {
 	case !head.IsTombstone:
 		head.UneditedDataIds = replica.ListUneditedDataIDs(changes[len(changes)-1].GetFile(), head.Content.Hash)
-		if dataID, exists := replica.FindUndoneRename(changes); exists {
-			head.UneditedDataIds, head.IsConfirmation = []uint64{dataID}, true
-		}
 	case len(history) > 0:
 		head.Replaced = history[len(history)-1]
 	default:
