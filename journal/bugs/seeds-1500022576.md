@@ -1,0 +1,6 @@
+# seeds-1500022576: the subdirectory that revives a directory stays visible
+
+- **Found by:** `simulate --seed 1500022576 --count 1` at bc2e4f3b.
+- **Showed as:** After a gateway had recovered from a lost index, it and a new site both listed `work/b/.24d872a4cc91164f.tmp`, with creation times 65 ms apart. No content was missing.
+- **Cause,** in part: `ReviveDirectory` (28a9dbc2, 647f70da) makes that subdirectory and removes it again. Why the removal had no effect was not found.
+- **Test:** None but the seed.
