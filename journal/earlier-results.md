@@ -5,7 +5,7 @@ Comparisons between releases, and the commits behind the manual's results. [Perf
 
 ## What the fixes after df049876 cost
 
-[The manual's figures](../docs/performance.md#the-current-version) are of 5724a363, except those of all saves and of puts, whose output was not kept in that run. At 29824c27 the office made 1,979, 1,735 and 1,915 saves a second against 1,815, 2,012 and 1,976. Those of df049876 against 9e351ba are in that page at df049876. These are of 76a9a940:
+[The manual's figures](../docs/performance.md#the-current-version) are of 4679f77d. An earlier set of runs, of bc2e4f3b, waited up to 578 s for its host's processors: its p99 of all saves was 694, 1,355 and 603 ms against 490, 537 and 566, and its saves a second 879, 576 and 1,273 against 759, 1,890 and 1,004. At 29824c27 the office made 1,979, 1,735 and 1,915 saves a second against 1,815, 2,012 and 1,976. Those of df049876 against 9e351ba are in that page at df049876. These are of 76a9a940:
 
 | Save-to-open with 0.1% loss, ms | 76a9a940 | df049876 | Target |
 |---|---|---|---|
@@ -24,8 +24,9 @@ In the office it made 1,826, 2,048 and 2,040 saves a second against 2,249, 2,169
 
 | Result | Commit |
 |---|---|
-| The simulation in the manual. A backup that was taken twice under load restored whole | `3f1a67f` |
-| The history checks in the manual. The 40 GiB backlog and the 80,000-file tree passed too | `2bf1e41` |
+| The simulation and the desktop matrix in the manual | `4679f77d` |
+| A backup that was taken twice under load restored whole | `3f1a67f` |
+| Earlier history checks. The 40 GiB backlog and the 80,000-file tree passed too | `2bf1e41` |
 | The current version against 3c69b17 | `bc7138a` |
 | In the office, three offices and large transfers, alternating with f44568d | `9a0c25e` |
 | Fourteen offices on ideal links, and the `contention` suite | `bf9c795` |

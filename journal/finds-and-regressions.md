@@ -56,6 +56,47 @@ No tester has tried the last undos of stale patches, the fixes of late4-3, seeds
 
 At a1126705, 4,000 plain seeds, 1,200 with pairs and 2,259 with pairs and SMB clients passed. Of 2,621 with SMB clients, [one failed](bugs/seeds-1310000407.md).
 
-## Not run on this code
+## The fourth batch
 
-The 1,000-fault check, a sweep of 100,000 seeds, the 40 GB backlog, and the rename of 80,000 files. The leaks below format version 4 end because such a volume is now raised at once; their scripts have not run on a volume that 9e351ba wrote.
+| Tested | IDs | Finds | Caused by a fix |
+|---|---|---|---|
+| The third batch: recorded histories | history10 | 10 | 1 |
+| The third batch: clients and stale patches | clients11 | 8 | 5 |
+| The third batch: upgrade, backup, pages | operator11 | 5 | 1 |
+| The manual's contradictions | manual | 4 | 0 |
+| This batch's fixes | handles6, rights4, saves12, history11, late5 | 11 | 7 |
+| The last code: recorded histories with ACLs and `gc` | history12 | 1 | Unknown |
+
+Of the seven finds that this batch's fixes caused, two were repaired (handles6-2, rights4-1), two fixes were undone (for clients4-7 and seeds-35001321), and three remain (saves12-1 to 3).
+A rule of an earlier batch that spared a needless copy was undone too, since [it lost a file](bugs/seeds-1500037815.md). The last fix, of `drain`, has [a cost](bugs/desktop-2.md) that its tester found.
+
+Most of the losses, leaks and wrong answers that had had no attempt got one, and each file in `bugs/` says what it broke. Those for tree-3 and edits2-8 broke nothing that was run, and were left out because they guess.
+
+## Checks of the last code
+
+The product last changed in 19c52aeb (`drain`) and 713ea32e (a rename away and back). bc2e4f3b precedes both. All ran beside other work, at load averages of about 80 to 230.
+
+| Check | Commit | Result |
+|---|---|---|
+| A tester's recorded histories: 32,633 operations and events, 90 faults | bc2e4f3b | No lost save, and [one leak](bugs/history12-1.md). Time limits were not checked |
+| 40 GiB backlog, with kills | bc2e4f3b | Every byte right; serving after 3.7 to 5.3 s |
+| 80,000 files renamed during edits | 9e8ea01c | Passed. The copy took 220 s and the delete 151 s, against 38 and 31 s in the manual's earlier run |
+| Rolling upgrade from df049876 under load, with a pair | 4679f77d | No violation |
+| Desktop matrix | 4679f77d | [One needless notice](bugs/desktop-1.md) |
+| The 36 cells of `turns`, and the script of pairs-7, 30 times on four busy cores | bc2e4f3b | All passed |
+| `make test` on 2 cores | bc2e4f3b | 30 minutes, with [one flaky test](bugs/flake-20.md) |
+| `make demo`, and the Debian package's program outside the checkout | 4679f77d | Passed |
+
+### Seeds
+
+63,000 seeds from 1,500,000,001 on ran at bc2e4f3b, and 42,000 from 1,600,000,001 on at 713ea32e. In all, 16,000 had pairs, 21,000 SMB clients and 15,000 the extended workload. Ten and three failed, and one more in an unfinished range.
+
+| Seeds | Cause |
+|---|---|
+| [1500037815](bugs/seeds-1500037815.md) | A lost file; fixed |
+| [1500013269](bugs/seeds-1500013269.md) | An unflushed save is overwritten with no report; open |
+| 1500027086 | A stale save got only a notice, since its device had read the colleague's through another handle, as in K16 and K19 |
+| [1500022576](bugs/seeds-1500022576.md), 1600000960, 1600020635 | A temporary directory stays |
+| [1500014177](bugs/seeds-1500014177.md) | A rename appears before an earlier save |
+| [1600024308](bugs/seeds-1600024308.md) | Saves stay pending |
+| [1500007674](bugs/seeds-1500007674.md), 1500047081, 1500047125, 1500047846, 1500067052, [1500062206](bugs/seeds-1500062206.md) | The oracle is wrong |

@@ -14,3 +14,7 @@
 - **Fix:** The notice now waits for the review that fetches the older version, so text gets none. A record without a hash that fits several stored versions proves nothing. Test: the last two cases of `late_records.txt`.
 - **Cost:** An outage that begins between the save and that fetch delays the notice.
 - **The test was wrong:** Four saves of that cell follow a load of two versions. It allowed three only because a late record hid one, which was the bug [travel-1](travel-1.md). It now allows four.
+
+## What remains
+
+The full matrix at 4679f77d, beside a sweep of seeds, had one needless notice, in `sole-editor-travels`. The one at bc2e4f3b had none. By reading, the first office's load record had not arrived, and a save without one must be listed. The run kept no logs.
