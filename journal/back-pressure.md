@@ -46,6 +46,8 @@ The first six shared a machine with a load average of 80 or more where it was re
 | A draft of [7f2254ee](backlog-groups.md), beside CI, tests and a profiler, at a load average of 65 to 154 | 8 | 5966180568803151924 | 58,123 | 8.6 s | 148 | 1,038 | 45 starved editors |
 | 82c98c68, with [cheaper listings](#listings-of-conflict-copies), at a load average of 40 to 69 | 8 | 2732075031469247257 | 48,032 | 2.3 s | 0 | 0 | 2 needless copies |
 | 82c98c68, beside tests and a linter, at a load average of 50 to 120 | 8 | 2675447806892114115 | 52,081 | 4.4 s | 10, not traced | 0 | 1 duplicate. In 1 probe of a shared temporary name, a rename did not find its file. Neither is traced |
+| 485aa52e, beside builds and tests, at a load average of 10 to 104 | 32 | 3800676243675417283 | 45,740 | | 1, [check-9](bugs/check-9.md) | 0 | None |
+| 485aa52e, with pairs, likewise, at 123 to 433 | 32 | 15096159596688935194 | | | | | Stopped without a verdict after 999 faults and 14 minutes. About 300 [starved editors](bugs/check-5.md) |
 
 The third to sixth logged the caller of each conflict copy. The changes of the third row were not run one at a time, so only the profiles tell them apart.
 
