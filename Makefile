@@ -1,6 +1,6 @@
 VERSION ?= $(shell packaging/version)
-# The releases of format versions 1, 2 and 4. A shallow clone lacks them.
-RELEASES = f44568d 3c69b17 df04987
+# The releases of format versions 1, 2, 4 and 5. A shallow clone lacks them.
+RELEASES = f44568d 3c69b17 df04987 5c88988
 export CGO_ENABLED = 0
 
 .PHONY: build package test test-interop test-mutations test-regression lint generate demo clean

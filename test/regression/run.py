@@ -19,9 +19,9 @@ import time
 ROOT = pathlib.Path(__file__).resolve().parent
 REPOSITORY = ROOT.parent.parent
 BIN_DIRECTORIES = {"SITEFS_BIN": REPOSITORY / "bin", "SITEFS_OLD_BIN": REPOSITORY / ".tools/f44568d/bin", "SITEFS_FORMAT_2_BIN": REPOSITORY / ".tools/3c69b17/bin",
-                   "SITEFS_FORMAT_4_BIN": REPOSITORY / ".tools/df04987/bin"}
+                   "SITEFS_FORMAT_4_BIN": REPOSITORY / ".tools/df04987/bin", "SITEFS_FORMAT_5_BIN": REPOSITORY / ".tools/5c88988/bin"}
 # How a script refers to each earlier release. It is skipped without that build, as in a shallow clone.
-RELEASE_USES = {"SITEFS_OLD_BIN": "OLD_BIN", "SITEFS_FORMAT_2_BIN": "FORMAT_2_BIN", "SITEFS_FORMAT_4_BIN": "FORMAT_4_BIN"}
+RELEASE_USES = {"SITEFS_OLD_BIN": "OLD_BIN", "SITEFS_FORMAT_2_BIN": "FORMAT_2_BIN", "SITEFS_FORMAT_4_BIN": "FORMAT_4_BIN", "SITEFS_FORMAT_5_BIN": "FORMAT_5_BIN"}
 TIMEOUT_SECONDS = 600
 RESULTS = {0: "pass", 1: "fail"}
 # Private namespaces give a script its own ports and no route off the machine, and end its processes with it.
