@@ -224,7 +224,7 @@ func (v *Volume) scheduleDirectoryCheck(event replica.Event) {
 			return err
 		})
 	}
-	v.directoryChecks.add(directoryID)
+	v.directoryChecks.Add(directoryID)
 }
 
 // scheduleAllDirectoryChecks covers the events that a crash or a snapshot has lost.
@@ -241,9 +241,9 @@ func (v *Volume) scheduleAllDirectoryChecks(ctx context.Context) error {
 				change, _ := decodeRecord[record.DirectoryChange](key, value)
 				directory, _ := view.GetRemovedDirectory(binary.BigEndian.Uint64(key[1:]))
 				if change.GetIsRemoved() && (!directory.IsRemoved || directory.LastMoveId != change.LastMoveId) {
-					v.directoryChecks.add(binary.BigEndian.Uint64(key[1:]))
+					v.directoryChecks.Add(binary.BigEndian.Uint64(key[1:]))
 				} else if mayNeedMoveCheck(view, directory.GetId(), change) {
-					v.moveChecks.add(directory.GetId())
+					v.moveChecks.Add(directory.GetId())
 				}
 				return true
 			})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
@@ -33,12 +34,12 @@ type discardedDraftTracker struct {
 	keys sync.Map
 	// deletedKeys holds each namespace.Key whose published draft this process has deleted, until that is stored.
 	deletedKeys sync.Map
-	checks      *timerQueue[namespace.Key]
+	checks      *platform.TimerQueue[namespace.Key]
 }
 
 func (d *discardedDraftTracker) addKey(key namespace.Key) {
 	if _, isQueued := d.keys.Swap(key, true); !isQueued {
-		d.checks.add(key)
+		d.checks.Add(key)
 	}
 }
 

@@ -95,7 +95,7 @@ func (v *Volume) recoverSaves(table byte, drafts []*record.Draft) error {
 			if table == deletedTable {
 				v.pendingUndoIDs.Store(draft.Version.DataId, true)
 			}
-			v.unrecoveredSaves.add(save)
+			v.unrecoveredSaves.Add(save)
 		} else if err != nil {
 			return fmt.Errorf("recover the interrupted save of %q: %w", draft.Version.Name, err)
 		}

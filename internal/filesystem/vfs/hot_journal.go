@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
@@ -26,7 +27,7 @@ const hotJournalCheckDelay = 20 * time.Millisecond
 type hotJournalTracker struct {
 	// databaseKeys holds each namespace.Key that has a record in hotJournalTable.
 	databaseKeys sync.Map
-	checks       *timerQueue[namespace.Key]
+	checks       *platform.TimerQueue[namespace.Key]
 }
 
 type hotJournalState int
@@ -135,7 +136,7 @@ func (t *transaction) putHotJournal(database namespace.Key, tracked *record.HotJ
 
 func (j *hotJournalTracker) addDatabase(key namespace.Key) {
 	j.databaseKeys.Store(key, true)
-	j.checks.add(key)
+	j.checks.Add(key)
 }
 
 func (v *Volume) loadHotJournals() error {
@@ -148,10 +149,10 @@ func (v *Volume) scheduleHotJournalChecks(events []replica.Event) {
 	for _, event := range events {
 		if event.Kind == replica.EventRescan {
 			for _, key := range v.listHotJournalDatabases() {
-				v.hotJournals.checks.add(key)
+				v.hotJournals.checks.Add(key)
 			}
 		} else if _, isTracked := v.hotJournals.databaseKeys.Load(getDatabaseKey(event.Key)); isTracked {
-			v.hotJournals.checks.add(getDatabaseKey(event.Key))
+			v.hotJournals.checks.Add(getDatabaseKey(event.Key))
 		}
 	}
 }

@@ -237,7 +237,7 @@ func (b *branch) startTimer() {
 	if !b.hasTimer {
 		b.hasTimer = true
 		b.referenceCount++
-		b.volume.branchTimers.add(b)
+		b.volume.branchTimers.Add(b)
 	}
 }
 

@@ -32,7 +32,7 @@ type deletedFile struct {
 }
 
 type deletedFileTable struct {
-	expiries     *timerQueue[*deletedFile]
+	expiries     *platform.TimerQueue[*deletedFile]
 	mu           sync.Mutex
 	byKey        map[namespace.Key]*deletedFile
 	lastByClient map[Client]lastDelete
@@ -58,7 +58,7 @@ func (v *Volume) rememberDelete(deleted *deletedFile) {
 	table.mu.Lock()
 	table.byKey[deleted.key] = deleted
 	table.mu.Unlock()
-	table.expiries.add(deleted)
+	table.expiries.Add(deleted)
 }
 
 func (v *Volume) expireDelete(ctx context.Context, deleted *deletedFile) (isDone bool) {

@@ -7,6 +7,7 @@ import (
 
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
 )
 
@@ -28,7 +29,7 @@ type removalKey struct {
 }
 
 type removalTable struct {
-	expiries *timerQueue[*removal]
+	expiries *platform.TimerQueue[*removal]
 	// byKey maps a removalKey to a []*removal, which only transactions on its directory replace.
 	byKey sync.Map
 }
@@ -58,7 +59,7 @@ func (t *transaction) rememberRemoval(client Client, key namespace.Key, shown re
 	t.onCommit(func() {
 		v.config.Cache.Retain(shown.Version.Content)
 		v.removals.byKey.Store(added.removalKey, append(v.removals.listRemovals(added.removalKey), added))
-		v.removals.expiries.add(added)
+		v.removals.expiries.Add(added)
 	})
 	return nil
 }

@@ -32,7 +32,7 @@ func (v *Volume) recordDirectoryMerge(directoryID uint64) {
 		var merged *record.DirectoryChange
 		if change.GetIsRemoved() {
 			merged = &record.DirectoryChange{Time: change.Time, Client: change.Client, LastMoveId: change.LastMoveId, MergePosition: t.Position()}
-			t.onCommit(func() { v.moveChecks.add(directoryID) })
+			t.onCommit(func() { v.moveChecks.Add(directoryID) })
 		}
 		t.putDirectoryChange(directoryID, merged)
 		return err
@@ -63,7 +63,7 @@ func (v *Volume) scheduleMoveCheck(event replica.Event) {
 	directoryID := max(event.OldDirectory.GetId(), event.Directory.GetId())
 	_ = v.read(func(view *replica.View) error { // After an error, the next start checks the directory.
 		if change, _ := getDirectoryChange(view, directoryID); mayNeedMoveCheck(view, directoryID, change) {
-			v.moveChecks.add(directoryID)
+			v.moveChecks.Add(directoryID)
 		}
 		return nil
 	})

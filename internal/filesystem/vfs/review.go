@@ -12,6 +12,7 @@ import (
 
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
@@ -27,7 +28,7 @@ const reviewDelay = 100 * time.Millisecond
 const maxRecordDelay = 30 * time.Minute
 
 // reviewQueues holds the IDs of the reviews. Each queue runs one at a time, and an outage does not block comparing.
-type reviewQueues struct{ fetching, comparing, delayed *timerQueue[uint64] }
+type reviewQueues struct{ fetching, comparing, delayed *platform.TimerQueue[uint64] }
 
 func makeReviewKey(review *record.SaveReview) []byte {
 	if review.IsDelayed {
@@ -63,11 +64,11 @@ func (v *Volume) queueReview(review *record.SaveReview) {
 	v.config.Cache.Retain(getRetainedContent(review))
 	switch {
 	case review.IsDelayed:
-		v.reviews.delayed.add(review.SaveId)
+		v.reviews.delayed.Add(review.SaveId)
 	case review.AwaitsRecords:
-		v.reviews.fetching.add(review.SaveId)
+		v.reviews.fetching.Add(review.SaveId)
 	default:
-		v.reviews.comparing.add(review.SaveId)
+		v.reviews.comparing.Add(review.SaveId)
 	}
 }
 

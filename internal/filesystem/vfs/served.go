@@ -155,6 +155,6 @@ func (v *Volume) recordServed(ctx context.Context, key namespace.Key, served *re
 		return err
 	})
 	if namespace.IsLive(head) && head.SaveId != served.SaveId {
-		v.prefetchRetries.add(key) // It may have arrived before the name was in use.
+		v.prefetchRetries.Add(key) // It may have arrived before the name was in use.
 	}
 }

@@ -27,7 +27,7 @@ type arrivalTable struct {
 	listingBudgets listingBudgets
 	describedSizes describedSizes
 
-	timers *timerQueue[namespace.Key]
+	timers *platform.TimerQueue[namespace.Key]
 	mu     sync.RWMutex
 	// entries is indexed by directory ID, then by folded name. No inner map is empty.
 	entries map[uint64]map[string]*arrival
@@ -54,7 +54,7 @@ func (a *arrival) isAwaited(now time.Time) bool {
 }
 
 func newArrivalTable(runtime platform.Runtime) *arrivalTable {
-	return &arrivalTable{timers: newTimerQueue[namespace.Key](runtime, time.Second), entries: map[uint64]map[string]*arrival{}}
+	return &arrivalTable{timers: platform.NewTimerQueue[namespace.Key](runtime, time.Second), entries: map[uint64]map[string]*arrival{}}
 }
 
 // add creates the entry of key with graceDeadline, unless it exists.
@@ -67,7 +67,7 @@ func (a *arrivalTable) add(key namespace.Key, graceDeadline time.Time, wasOldSer
 	entries := a.entries[key.DirectoryID]
 	if entries[key.Name] == nil {
 		entries[key.Name] = &arrival{graceDeadline: graceDeadline}
-		a.timers.add(key)
+		a.timers.Add(key)
 	}
 	entries[key.Name].wasOldServed = entries[key.Name].wasOldServed || wasOldServed
 }

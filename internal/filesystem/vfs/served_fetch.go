@@ -111,7 +111,7 @@ func (v *Volume) fetchHead(ctx context.Context, key namespace.Key) {
 		return
 	}
 	if v.config.IsIndexRebuilding() { // The head passes through versions that clients have replaced or deleted.
-		v.prefetchRetries.add(key)
+		v.prefetchRetries.Add(key)
 		return
 	}
 	state, head, err := v.getServedAndHead(key)
@@ -119,7 +119,7 @@ func (v *Volume) fetchHead(ctx context.Context, key namespace.Key) {
 		v.config.Cache.PrefetchManifest(head.Content)
 		err = v.config.Cache.Fetch(ctx, head.Content)
 		if errors.Is(err, cache.ErrUnavailable) && !objectstore.IsClassified(err) && !errors.Is(err, record.ErrCorrupt) {
-			v.prefetchRetries.add(key)
+			v.prefetchRetries.Add(key)
 		}
 		isNewer := state.GetServed() == nil || state.Served.SaveId != head.GetSaveId() && namespace.IsLater(head, state.Served)
 		if err == nil {
@@ -214,7 +214,7 @@ func (v *Volume) resumePrefetches(ctx context.Context) error {
 						v.config.MarkUsed(key.ObjectKey()) // A restart forgets which files to ask pushes for.
 					}
 					if namespace.IsLive(shown.Version) && shown.Version.SaveId != state.Served.GetSaveId() {
-						v.prefetchRetries.add(key)
+						v.prefetchRetries.Add(key)
 					}
 					if served := state.Served.GetMetadata(); served != nil && !merge.IsSameDocument(served, shown.Version.GetMetadata()) {
 						renames = append(renames, func() error { return v.carryToRenamedFile(key, served, shown.Version.GetMovedTo()) })

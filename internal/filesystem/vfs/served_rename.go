@@ -46,7 +46,7 @@ func (v *Volume) carryNameState(source, destination namespace.Key, moved *record
 		}
 		state.Time = max(state.Time, carried.Time)
 		t.putRecord(makeLocalKey(nameTable, destination.DirectoryID, destination.Name), state)
-		t.onCommit(func() { v.prefetchRetries.add(destination) })
+		t.onCommit(func() { v.prefetchRetries.Add(destination) })
 		return nil
 	})
 }

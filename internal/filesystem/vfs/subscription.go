@@ -86,7 +86,7 @@ func (v *Volume) subscribe(key namespace.Key, isScanning bool) {
 		t.putNameState(key, state)
 		shown, err := t.Lookup(key)
 		if namespace.IsLive(shown.Version) && shown.Version.SaveId != state.Served.GetSaveId() {
-			t.onCommit(func() { v.prefetchRetries.add(key) })
+			t.onCommit(func() { v.prefetchRetries.Add(key) })
 		}
 		return err
 	})

@@ -91,7 +91,7 @@ type Volume struct {
 	// restoredTreeIDs holds the IDs of the directories whose files are restored, while their subdirectories wait.
 	restoredTreeIDs sync.Map
 	// directoryChecks holds the IDs for checkRemovedDirectory, and moveChecks those for checkMovedDirectory.
-	directoryChecks, moveChecks *timerQueue[uint64]
+	directoryChecks, moveChecks *platform.TimerQueue[uint64]
 
 	// decodedRecords is keyed by the first byte of a value of the local state. Those are immutable.
 	decodedRecords kv.Cache[*byte, any]
@@ -118,7 +118,7 @@ type Volume struct {
 	visits         visitTable
 	reviews        reviewQueues
 	unpacking      *platform.Semaphore
-	branchTimers   *timerQueue[*branch]
+	branchTimers   *platform.TimerQueue[*branch]
 	draftsByClient draftIndex
 	// heldDirectoryIDs maps each *branch with a draft to the ID of the directory that is held for it. Only the effects of transactions change it.
 	heldDirectoryIDs sync.Map
@@ -129,7 +129,7 @@ type Volume struct {
 	// hasUnrecoveredDrafts is set until RecoverFlushedDrafts has returned.
 	hasUnrecoveredDrafts atomic.Bool
 	// unrecoveredSaves holds those that a full disk has kept from being recovered.
-	unrecoveredSaves *timerQueue[interruptedSave]
+	unrecoveredSaves *platform.TimerQueue[interruptedSave]
 	// pendingUndoIDs holds the data IDs of those that undo a delete.
 	pendingUndoIDs  sync.Map
 	hotJournals     hotJournalTracker
@@ -137,7 +137,7 @@ type Volume struct {
 	arrivals        *arrivalTable
 	counters        counters
 	prefetcher      *prefetch.Scheduler
-	prefetchRetries *timerQueue[namespace.Key]
+	prefetchRetries *platform.TimerQueue[namespace.Key]
 	missPrefetcher  *prefetch.Engine
 }
 
@@ -160,27 +160,27 @@ func New(config Config) (*Volume, error) {
 	}
 	v := &Volume{
 		config:           config,
-		unrecoveredSaves: newTimerQueue[interruptedSave](config.Runtime, openfile.IdleInterval),
+		unrecoveredSaves: platform.NewTimerQueue[interruptedSave](config.Runtime, openfile.IdleInterval),
 		unpacking:        platform.NewSemaphore(config.Runtime, 1),
 		draftsByClient:   draftIndex{branches: map[Client][]*branch{}},
-		deletedFiles:     deletedFileTable{expiries: newTimerQueue[*deletedFile](config.Runtime, savestep.RecreateTimeout), byKey: map[namespace.Key]*deletedFile{}},
+		deletedFiles:     deletedFileTable{expiries: platform.NewTimerQueue[*deletedFile](config.Runtime, savestep.RecreateTimeout), byKey: map[namespace.Key]*deletedFile{}},
 		background:       platform.NewGroup(config.Runtime),
 		decodedRecords:   kv.Cache[*byte, any]{MaxBytes: 8 << 20},
 		appendLimiters:   kv.Cache[namespace.Key, openfile.AppendLimiter]{MaxBytes: 1 << 20},
 		longNames:        kv.Cache[namespace.Key, string]{MaxBytes: 1 << 20},
-		removals:         removalTable{expiries: newTimerQueue[*removal](config.Runtime, savestep.GapTimeout)},
+		removals:         removalTable{expiries: platform.NewTimerQueue[*removal](config.Runtime, savestep.GapTimeout)},
 		visits:           visitTable{byMachine: map[machineKey]visit{}},
-		reviews:          reviewQueues{newTimerQueue[uint64](config.Runtime, reviewDelay), newTimerQueue[uint64](config.Runtime, reviewDelay), newTimerQueue[uint64](config.Runtime, maxRecordDelay)},
+		reviews:          reviewQueues{platform.NewTimerQueue[uint64](config.Runtime, reviewDelay), platform.NewTimerQueue[uint64](config.Runtime, reviewDelay), platform.NewTimerQueue[uint64](config.Runtime, maxRecordDelay)},
 		aliases:          map[namespace.Key]*record.DirectoryAlias{},
-		moveChecks:       newTimerQueue[uint64](config.Runtime, moveCheckDelay),
-		directoryChecks:  newTimerQueue[uint64](config.Runtime, directoryCheckDelay),
+		moveChecks:       platform.NewTimerQueue[uint64](config.Runtime, moveCheckDelay),
+		directoryChecks:  platform.NewTimerQueue[uint64](config.Runtime, directoryCheckDelay),
 		files:            map[uint64]map[string][]*node{},
 		directories:      map[uint64]*node{},
-		branchTimers:     newTimerQueue[*branch](config.Runtime, openfile.IdleInterval),
-		hotJournals:      hotJournalTracker{checks: newTimerQueue[namespace.Key](config.Runtime, hotJournalCheckDelay)},
-		discardedDrafts:  discardedDraftTracker{checks: newTimerQueue[namespace.Key](config.Runtime, discardedDraftCheckDelay)},
+		branchTimers:     platform.NewTimerQueue[*branch](config.Runtime, openfile.IdleInterval),
+		hotJournals:      hotJournalTracker{checks: platform.NewTimerQueue[namespace.Key](config.Runtime, hotJournalCheckDelay)},
+		discardedDrafts:  discardedDraftTracker{checks: platform.NewTimerQueue[namespace.Key](config.Runtime, discardedDraftCheckDelay)},
 		arrivals:         newArrivalTable(config.Runtime),
-		prefetchRetries:  newTimerQueue[namespace.Key](config.Runtime, prefetchRetryInterval),
+		prefetchRetries:  platform.NewTimerQueue[namespace.Key](config.Runtime, prefetchRetryInterval),
 	}
 	v.inspectedCopies.startTime = v.now().UnixNano()
 	v.lastReaderID.Store(uint64(v.now().UnixNano()))
@@ -203,19 +203,19 @@ func New(config Config) (*Volume, error) {
 // Run publishes drafts, keeps pinned content cached and expires records until ctx ends.
 func (v *Volume) Run(ctx context.Context) error {
 	err := platform.RunTasks(ctx, v.config.Runtime,
-		func(ctx context.Context) error { return v.branchTimers.run(ctx, v.checkDraft) },
-		func(ctx context.Context) error { return v.arrivals.timers.run(ctx, v.checkArrival) },
-		func(ctx context.Context) error { return v.unrecoveredSaves.run(ctx, v.retryRecovery) },
-		func(ctx context.Context) error { return v.deletedFiles.expiries.run(ctx, v.expireDelete) },
-		func(ctx context.Context) error { return v.prefetchRetries.run(ctx, v.retryPrefetch) },
-		func(ctx context.Context) error { return v.removals.expiries.run(ctx, v.expireRemoval) },
-		func(ctx context.Context) error { return v.reviews.fetching.run(ctx, v.runReview) },
-		func(ctx context.Context) error { return v.reviews.comparing.run(ctx, v.runReview) },
-		func(ctx context.Context) error { return v.reviews.delayed.run(ctx, v.runReview) },
-		func(ctx context.Context) error { return v.directoryChecks.run(ctx, v.checkRemovedDirectory) },
-		func(ctx context.Context) error { return v.moveChecks.run(ctx, v.checkMovedDirectory) },
-		func(ctx context.Context) error { return v.hotJournals.checks.run(ctx, v.checkHotJournal) },
-		func(ctx context.Context) error { return v.discardedDrafts.checks.run(ctx, v.checkDiscardedDrafts) },
+		func(ctx context.Context) error { return v.branchTimers.Run(ctx, v.checkDraft) },
+		func(ctx context.Context) error { return v.arrivals.timers.Run(ctx, v.checkArrival) },
+		func(ctx context.Context) error { return v.unrecoveredSaves.Run(ctx, v.retryRecovery) },
+		func(ctx context.Context) error { return v.deletedFiles.expiries.Run(ctx, v.expireDelete) },
+		func(ctx context.Context) error { return v.prefetchRetries.Run(ctx, v.retryPrefetch) },
+		func(ctx context.Context) error { return v.removals.expiries.Run(ctx, v.expireRemoval) },
+		func(ctx context.Context) error { return v.reviews.fetching.Run(ctx, v.runReview) },
+		func(ctx context.Context) error { return v.reviews.comparing.Run(ctx, v.runReview) },
+		func(ctx context.Context) error { return v.reviews.delayed.Run(ctx, v.runReview) },
+		func(ctx context.Context) error { return v.directoryChecks.Run(ctx, v.checkRemovedDirectory) },
+		func(ctx context.Context) error { return v.moveChecks.Run(ctx, v.checkMovedDirectory) },
+		func(ctx context.Context) error { return v.hotJournals.checks.Run(ctx, v.checkHotJournal) },
+		func(ctx context.Context) error { return v.discardedDrafts.checks.Run(ctx, v.checkDiscardedDrafts) },
 		v.missPrefetcher.Run, v.scheduleAllDirectoryChecks,
 		v.markRunning, v.resumePrefetches, v.expireRecords, v.resendLoadRecords)
 	v.stopLifetime()

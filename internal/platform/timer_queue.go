@@ -1,21 +1,19 @@
-package vfs
+package platform
 
 import (
 	"context"
 	"sync"
 	"time"
-
-	"sitefs/internal/platform"
 )
 
 // minSleepDuration lets the items of a busy queue share a wake-up, which costs more than their callbacks.
 const minSleepDuration = 50 * time.Millisecond
 
-// timerQueue passes each added item to a callback after a fixed delay. It costs nothing while empty.
-type timerQueue[T any] struct {
-	runtime platform.Runtime
+// TimerQueue passes each added item to a callback after a fixed delay. It costs nothing while empty.
+type TimerQueue[T any] struct {
+	runtime Runtime
 	delay   time.Duration
-	added   *platform.Signal
+	added   *Signal
 	mu      sync.Mutex
 	timers  []timer[T]
 }
@@ -25,20 +23,22 @@ type timer[T any] struct {
 	deadline time.Time
 }
 
-func newTimerQueue[T any](runtime platform.Runtime, delay time.Duration) *timerQueue[T] {
-	return &timerQueue[T]{runtime: runtime, delay: delay, added: platform.NewSignal(runtime)}
+// NewTimerQueue returns an empty queue whose items expire after delay.
+func NewTimerQueue[T any](runtime Runtime, delay time.Duration) *TimerQueue[T] {
+	return &TimerQueue[T]{runtime: runtime, delay: delay, added: NewSignal(runtime)}
 }
 
-func (q *timerQueue[T]) add(item T) {
+// Add starts the delay of item. It does not block.
+func (q *TimerQueue[T]) Add(item T) {
 	q.mu.Lock()
 	q.timers = append(q.timers, timer[T]{item, q.runtime.Now().Add(q.delay)})
 	q.mu.Unlock()
 	q.added.Broadcast()
 }
 
-// run calls expire for each item in turn until ctx ends. An item for which it returns false is
+// Run calls expire for each item in turn until ctx ends. An item for which it returns false is
 // added again.
-func (q *timerQueue[T]) run(ctx context.Context, expire func(context.Context, T) (isDone bool)) error {
+func (q *TimerQueue[T]) Run(ctx context.Context, expire func(context.Context, T) (isDone bool)) error {
 	var next timer[T]
 	takeNext := func() bool {
 		q.mu.Lock()
@@ -52,11 +52,11 @@ func (q *timerQueue[T]) run(ctx context.Context, expire func(context.Context, T)
 	}
 	for ctx.Err() == nil && q.added.WaitUntil(ctx, takeNext) == nil {
 		remaining := min(q.delay, next.deadline.Sub(q.runtime.Now()))
-		if remaining > 0 && platform.Sleep(ctx, q.runtime, max(remaining, minSleepDuration)) != nil {
+		if remaining > 0 && Sleep(ctx, q.runtime, max(remaining, minSleepDuration)) != nil {
 			break
 		}
 		if !expire(ctx, next.item) {
-			q.add(next.item)
+			q.Add(next.item)
 		}
 	}
 	return nil
