@@ -68,6 +68,7 @@ The peer addresses and /_testbed/ are not authenticated: use them only on a trus
 	flags.StringVar(&config.SecretKey, "secret-key", "", "secret access key that clients must use")
 	flags.DurationVar(&config.Latency, "latency", 0, "latency added to every request")
 	flags.BoolVar(&config.HasLatencyTail, "latency-tail", false, "make --latency the median, with a p99 of five times that and one request in 1,000 over 1 s")
+	flags.Uint64Var(&config.RequestBytesPerSecond, "request-bytes-per-second", 0, "delay each put and get by the time that its body takes at this rate (default: no delay)")
 	flags.DurationVar(&config.IdleTimeout, "idle-timeout", 0, "close connections that are idle for this long")
 	flags.StringVar(&tlsAddress, "tls-listen", "", "with --tls-certificate, the address of HTTPS; --listen then serves plain HTTP")
 	flags.StringVar(&certificateFile, "tls-certificate", "", "PEM certificate; serves HTTPS")

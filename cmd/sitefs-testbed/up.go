@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -71,6 +72,7 @@ With --hosts it runs one machine's part. Give every machine the same flags, exce
 	flags.IntVar(&options.StoreNodeCount, "store-nodes", 0, "1 or 3 (default 3)")
 	flags.BoolVar(&options.HasPairs, "pairs", false, "give every site two gateways, such as site01a and site01b")
 	flags.BoolVar(&options.NoDelay, "no-delay", false, "remove link delays, rate caps and store latency")
+	flags.StringVar(&options.StoreModel, "store-model", "", "s3 gives the store a median latency of 50 ms and 90 MB/s for each request (default: the profile's latency)")
 	flags.BoolVar(&options.HasProxy, "proxy", false, "wan: give each gateway an HTTPS_PROXY in its office, with stock TCP")
 	flags.IntVar(&options.RelayCount, "relays", 0, "relays beside the sequencers")
 	flags.IntVar(&fileCount, "files", 0, "generated files, without content, with which a new volume starts")
@@ -104,11 +106,16 @@ func newPopulator(options cluster.Options, fileCount int) func(context.Context, 
 func addLinkFlags(flags *pflag.FlagSet, options *cluster.Options) {
 	lossPercent := flags.Float64("loss", 0.1, "wan: percentage of packets lost in each direction")
 	hasBurstLoss := flags.Bool("burst-loss", false, "wan: lose packets in bursts of 5 to 30")
+	maxQueueDelay := flags.Duration("queue", 50*time.Millisecond, "wan: length of each link's queue, or the burst size of --policer")
+	hasPolicer := flags.Bool("policer", false, "wan: drop the packets that exceed a link's rate, instead of queueing them")
 	congestionControl := flags.String("congestion-control", "cubic", "wan: default congestion control of every TCP connection on a link")
 	flags.BoolVar(&options.IsUDPBlocked, "block-udp", false, "wan: drop all UDP packets")
 	options.AdjustLink = func(config *link.Config) {
 		config.HasBurstLoss = config.HasBurstLoss || *hasBurstLoss
-		config.CongestionControl = *congestionControl
+		config.CongestionControl, config.HasPolicer = *congestionControl, *hasPolicer
+		if flags.Changed("queue") {
+			config.MaxQueueDelay = *maxQueueDelay
+		}
 		if flags.Changed("loss") {
 			config.LossRate = *lossPercent / 100
 		}

@@ -43,6 +43,8 @@ type Options struct {
 	HasPairs bool
 	// NoDelay removes the profile's link delays, rate caps and store latency.
 	NoDelay bool
+	// StoreModel, if s3, gives the store the published latency and request rate of Amazon S3, even with NoDelay.
+	StoreModel string
 	// AdjustLink, if set, changes each site's link.
 	AdjustLink func(*link.Config)
 	// IsUDPBlocked starts every packet link with the fault BlockUDP.

@@ -15,6 +15,8 @@ type Profile struct {
 	RoundTripsMilliseconds []int
 	LinkBitsPerSecond      int64
 	StoreLatency           time.Duration
+	// StoreRequestBytesPerSecond, unless 0, is the rate of one request's body.
+	StoreRequestBytesPerSecond uint64
 	// HasPacketLinks selects links with the kernel's own TCP and UDP, loss, jitter and a queue.
 	HasPacketLinks bool
 	// HasRealisticStore gives the store TLS, a latency tail and an idle timeout.
@@ -79,6 +81,18 @@ func LookupProfile(name string) (Profile, error) {
 		return Profile{}, fmt.Errorf("profile is %q, expected trio, firm, firm-slow, global, wan or enterprise", name)
 	}
 	return profile, nil
+}
+
+// applyStoreModel replaces the store's timing with that of the model called s3. An empty name keeps it.
+func (p *Profile) applyStoreModel(name string) error {
+	switch name {
+	case "":
+	case "s3":
+		p.StoreLatency, p.StoreRequestBytesPerSecond = 50*time.Millisecond, 90e6
+	default:
+		return fmt.Errorf("store model is %q, expected s3", name)
+	}
+	return nil
 }
 
 // IsJobSite reports whether the site is the last of a profile with unequal offices.

@@ -42,6 +42,9 @@ func (c *Cluster) buildTopology() (err error) {
 	if c.options.NoDelay {
 		c.profile.RoundTripsMilliseconds, c.profile.LinkBitsPerSecond, c.profile.StoreLatency = []int{0}, 0, 0
 	}
+	if err := c.profile.applyStoreModel(c.options.StoreModel); err != nil {
+		return err
+	}
 	c.description = Description{Share: ShareName, User: UserName, Password: c.state.Password, Profile: c.profile.Name}
 	if c.options.ExternalStore != nil {
 		c.store = *c.options.ExternalStore
@@ -162,6 +165,9 @@ func (c *Cluster) addStoreNodes() error {
 			"--bucket", c.store.Bucket, "--access-key", c.store.AccessKey, "--secret-key", c.store.SecretKey,
 			"--latency", c.profile.StoreLatency.String(),
 		}
+		if rate := c.profile.StoreRequestBytesPerSecond; rate != 0 {
+			n.arguments = append(n.arguments, "--request-bytes-per-second", strconv.FormatUint(rate, 10))
+		}
 		n.probe = c.newStoreProbe(n.address)
 		endpoint := n.address
 		if c.profile.HasRealisticStore {
@@ -214,8 +220,8 @@ func (c *Cluster) addSite(siteIndex int) error {
 	if c.options.AdjustLink != nil {
 		c.options.AdjustLink(&linkConfig)
 	}
-	if !linkConfig.HasPackets && linkConfig.LossRate != 0 {
-		return fmt.Errorf("profile %q has no packets to lose, expected the profile wan", c.profile.Name)
+	if !linkConfig.HasPackets && (linkConfig.LossRate != 0 || linkConfig.MaxQueueDelay != 0 || linkConfig.HasPolicer) {
+		return fmt.Errorf("profile %q has no packets to lose, queue or police, expected the profile wan", c.profile.Name)
 	}
 	c.description.Sites = append(c.description.Sites, Site{
 		Name: FormatSiteName(siteIndex), RoundTripMilliseconds: linkConfig.RoundTrip.Seconds() * 1000,

@@ -31,6 +31,8 @@ type Config struct {
 	Jitter time.Duration
 	// MaxQueueDelay is the length of the bottleneck's queue.
 	MaxQueueDelay time.Duration
+	// HasPolicer replaces that queue with a token bucket of the same size, which drops packets and never delays them.
+	HasPolicer bool
 	// CongestionControl is that of the TCP sockets that select none. Default: cubic.
 	CongestionControl string
 	// MaxWindowBytes limits the TCP receive window. Default: that of Debian's stock settings.
@@ -40,6 +42,9 @@ type Config struct {
 func (c Config) validate() error {
 	if c.RoundTrip < 0 || c.BitsPerSecond < 0 {
 		return fmt.Errorf("link has round trip %s and rate %d bit/s, expected neither to be negative", c.RoundTrip, c.BitsPerSecond)
+	}
+	if c.MaxQueueDelay < 0 {
+		return fmt.Errorf("link has a queue of %s, expected at least 0s", c.MaxQueueDelay)
 	}
 	if isFraction := c.LossRate >= 0 && c.LossRate <= 1; !isFraction {
 		return fmt.Errorf("link has a loss of %v%%, expected 0 to 100", 100*c.LossRate)

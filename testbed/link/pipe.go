@@ -8,22 +8,16 @@ import (
 	"time"
 )
 
-// A burst loses minBurstLength to maxBurstLength consecutive packets.
-const minBurstLength, maxBurstLength = 5, 30
-
-// Pipe is one direction of a packet link: a tail-drop FIFO bottleneck, random loss and a delay line.
+// Pipe is one direction of a packet link: a Bottleneck and a delay line.
 // Jitter does not reorder packets. Its methods are safe for concurrent use.
 type Pipe struct {
 	timer        *preciseTimer
 	offeredBytes atomic.Int64
 
-	mu     sync.Mutex
-	config Config
-	// busyUntil is when the last queued packet leaves the bottleneck.
-	busyUntil time.Time
+	mu         sync.Mutex
+	bottleneck Bottleneck
 	// inFlight is delivered in order, so a packet also waits for the jitter of those before it.
-	inFlight            []delayedPacket
-	remainingBurstCount int
+	inFlight []delayedPacket
 }
 
 type delayedPacket struct {
@@ -37,7 +31,7 @@ func NewPipe(config Config, deliver func(packets [][]byte)) (*Pipe, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Pipe{config: config, timer: timer}
+	p := &Pipe{bottleneck: Bottleneck{Config: config, Random: rand.New(rand.NewPCG(rand.Uint64(), 0))}, timer: timer}
 	go func() {
 		for timer.wait() {
 			deliver(p.takeDuePackets())
@@ -52,32 +46,14 @@ func (p *Pipe) Send(packet []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	queueDelay := max(p.busyUntil.Sub(now), 0)
-	if queueDelay > p.config.MaxQueueDelay {
+	deliveryAt, isDelivered := p.bottleneck.AdmitPacket(len(packet), now)
+	if !isDelivered {
 		return
 	}
-	p.busyUntil = now.Add(queueDelay + p.config.ComputeTransmitTime(int64(len(packet))))
-	if p.drawLoss() {
-		return
-	}
-	deliveryAt := p.busyUntil.Add(p.config.RoundTrip/2 + rand.N(p.config.Jitter/2+1))
 	p.inFlight = append(p.inFlight, delayedPacket{slices.Clone(packet), deliveryAt})
 	if len(p.inFlight) == 1 {
 		p.timer.reset(max(deliveryAt.Sub(now), 1))
 	}
-}
-
-func (p *Pipe) drawLoss() bool {
-	if !p.config.HasBurstLoss {
-		return rand.Float64() < p.config.LossRate
-	}
-	const meanBurstLength = (minBurstLength + maxBurstLength) / 2.0
-	if p.remainingBurstCount == 0 && rand.Float64() < p.config.LossRate/meanBurstLength {
-		p.remainingBurstCount = minBurstLength + rand.IntN(maxBurstLength-minBurstLength+1)
-	}
-	isLost := p.remainingBurstCount > 0
-	p.remainingBurstCount = max(p.remainingBurstCount-1, 0)
-	return isLost
 }
 
 func (p *Pipe) takeDuePackets() [][]byte {
@@ -102,7 +78,7 @@ func (p *Pipe) takeDuePackets() [][]byte {
 func (p *Pipe) SetRate(bitsPerSecond int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.config.BitsPerSecond = bitsPerSecond
+	p.bottleneck.Config.BitsPerSecond = bitsPerSecond
 }
 
 // Close drops the packets in flight.

@@ -103,6 +103,11 @@ func (s *server) getObject(writer http.ResponseWriter, request *s3Request) error
 	if _, err := body.Seek(offset, io.SeekStart); err != nil {
 		return err
 	}
+	if request.Method == http.MethodGet {
+		if err := delayRequest(request, s.config.computeTransferTime(length)); err != nil {
+			return err
+		}
+	}
 	setObjectHeaders(writer.Header(), version, length)
 	if isPartial {
 		writer.Header().Del(checksumHeader)

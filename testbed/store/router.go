@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"sitefs/internal/platform"
 	"sitefs/testbed/store/catalog"
 	"sitefs/testbed/store/consensus"
 )
@@ -107,17 +108,28 @@ func (s *server) handleRequest(writer http.ResponseWriter, request *s3Request, s
 		return errConditionalConflict
 	}
 	latency := s.config.DrawLatency() + time.Duration(faults.LatencyMilliseconds)*time.Millisecond
+	latency += s.config.computeTransferTime(request.ContentLength)
 	if rand.Float64() < faults.SlowRate {
 		latency += time.Second
 	}
-	if latency > 0 {
-		select {
-		case <-time.After(latency):
-		case <-request.Context().Done():
-			return request.Context().Err()
-		}
+	if err := delayRequest(request, latency); err != nil {
+		return err
 	}
 	return selected.handle(writer, request)
+}
+
+func delayRequest(request *s3Request, duration time.Duration) error {
+	if duration <= 0 {
+		return nil
+	}
+	return platform.Sleep(request.Context(), platform.System{}, duration)
+}
+
+func (c *Config) computeTransferTime(sizeBytes int64) time.Duration {
+	if c.RequestBytesPerSecond == 0 || sizeBytes <= 0 {
+		return 0
+	}
+	return time.Duration(float64(sizeBytes) / float64(c.RequestBytesPerSecond) * float64(time.Second))
 }
 
 // DrawLatency returns the added latency of one request.

@@ -59,6 +59,8 @@ type Config struct {
 	// HasLatencyTail makes Latency the median of a log-normal distribution whose p99 is five times
 	// that, and adds a second to one request in 1,000.
 	HasLatencyTail bool
+	// RequestBytesPerSecond, unless 0, delays each put and get by the time that its body takes at that rate.
+	RequestBytesPerSecond uint64
 	// IdleTimeout, unless 0, closes the S3 connections that are idle for so long.
 	IdleTimeout time.Duration
 	// RetainedEntryCount bounds the log that is kept for nodes that are behind. Default: 200,000.

@@ -62,6 +62,18 @@ func waitForBlobCount(t *testing.T, node *storetest.Node, expected int) {
 	})
 }
 
+func TestRequestRateDelaysPutsAndGets(t *testing.T) {
+	const minDuration = 200 * time.Millisecond
+	client := storetest.NewClient(t, storetest.Start(t, storetest.Options{RequestBytesPerSecond: 5000}).Config)
+	body, startTime := make([]byte, 1000), time.Now()
+	putObject(t, client, "key", body)
+	putTime := time.Now()
+	expectBody(t, client, "key", "", body)
+	if putDuration, getDuration := putTime.Sub(startTime), time.Since(putTime); min(putDuration, getDuration) < minDuration {
+		t.Errorf("the put took %s and the get %s, expected at least %s each", putDuration, getDuration, minDuration)
+	}
+}
+
 func TestRefusesWrongCredentialsAndBucket(t *testing.T) {
 	cluster := storetest.Start(t, storetest.Options{})
 	for code, change := range map[string]func(*s3store.Config){

@@ -35,33 +35,47 @@ func BenchmarkTransport(b *testing.B) {
 			})
 		}
 	}
+	b.Run("udp-bursts-0.01", func(b *testing.B) {
+		measureTransport(b, false, false, func(config *link.Config) { config.LossRate, config.HasBurstLoss = 0.01, true })
+	})
 	b.Run("udp-beside-cubic", func(b *testing.B) { measureTransport(b, false, true, setFarLink(500e6, 40*time.Millisecond, 0)) })
 }
 
-func measureTransport(b *testing.B, isUDPBlocked, hasCompetitors bool, adjustLink func(*link.Config)) {
-	const secret, filesPerSecond, packBytes, warmUp, duration = "0123456789abcdef", 14, 4 << 20, 10 * time.Second, time.Minute
+// startFarLink returns the adjusted link of the far site.
+func startFarLink(b *testing.B, adjustLink func(*link.Config)) (*link.PacketLink, link.Config) {
 	profile, err := cluster.LookupProfile("wan")
 	require.NoError(b, err)
 	config := profile.ComputeLinkConfig(farIndex, 2)
 	adjustLink(&config)
 	carrier, err := link.NewPacketLink(config)
 	require.NoError(b, err)
-	defer carrier.Close()
-	carrier.SetUDPBlocked(isUDPBlocked)
+	b.Cleanup(carrier.Close)
+	return carrier, config
+}
+
+// connectSession starts a server that calls handle once a stream's first message has arrived, and connects to it.
+func connectSession(b *testing.B, carrier *link.PacketLink, handle func(context.Context, *transport.Stream) error) *transport.Session {
+	const secret = "0123456789abcdef"
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(b, err)
-	// The server closes each stream when its only message has arrived.
-	go func() {
-		_ = transport.Serve(b.Context(), listener, secret, func(context.Context, *transport.Stream) error { return nil }, slog.New(slog.DiscardHandler))
-	}()
+	go func() { _ = transport.Serve(b.Context(), listener, secret, handle, slog.New(slog.DiscardHandler)) }()
 	path, err := carrier.AddPath(listener.Addr().String(), false)
 	require.NoError(b, err)
 	client, err := transport.NewClient(path.Address(), secret, bandwidth.NewLimits(0, 0))
 	require.NoError(b, err)
-	defer client.Close()
+	b.Cleanup(func() { _ = client.Close() })
 	session, err := client.Connect(b.Context())
 	require.NoError(b, err)
+	return session
+}
 
+func measureTransport(b *testing.B, isUDPBlocked, hasCompetitors bool, adjustLink func(*link.Config)) {
+	const filesPerSecond, packBytes, warmUp, duration = 14, 4 << 20, 10 * time.Second, time.Minute
+	profile, err := cluster.LookupProfile("wan")
+	require.NoError(b, err)
+	carrier, config := startFarLink(b, adjustLink)
+	carrier.SetUDPBlocked(isUDPBlocked)
+	session := connectSession(b, carrier, func(context.Context, *transport.Stream) error { return nil })
 	if hasCompetitors {
 		startUploads(b, carrier)
 	}

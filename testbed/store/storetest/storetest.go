@@ -31,10 +31,11 @@ const (
 
 // Options selects the kind of cluster. The zero value is one node with plain HTTP.
 type Options struct {
-	NodeCount          int
-	UseTLS             bool
-	Latency            time.Duration
-	RetainedEntryCount int
+	NodeCount             int
+	UseTLS                bool
+	Latency               time.Duration
+	RetainedEntryCount    int
+	RequestBytesPerSecond uint64
 }
 
 // Cluster is a stand-in store on loopback ports. It stops when the test ends.
@@ -76,7 +77,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		node := &Node{Endpoint: scheme + "://" + listener.Addr().String(), Directory: t.TempDir(), t: t, address: listener.Addr().String(), client: client}
 		node.config = store.Config{
 			ID: index + 1, Directory: node.Directory, Peers: peers, Bucket: Bucket, AccessKey: AccessKey, SecretKey: SecretKey,
-			Latency: options.Latency, TLS: tlsConfig, RetainedEntryCount: options.RetainedEntryCount,
+			Latency: options.Latency, TLS: tlsConfig, RetainedEntryCount: options.RetainedEntryCount, RequestBytesPerSecond: options.RequestBytesPerSecond,
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("store", index+1),
 		}
 		node.serve(listener, peerListeners[index])
