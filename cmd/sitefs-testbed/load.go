@@ -76,7 +76,7 @@ func (f *loadFlags) resolve(command *cobra.Command) (cluster.Description, worklo
 	overrideIfSet(flags, "sites-per-project", &options.SitesPerProject, f.values.SitesPerProject)
 	overrideIfSet(flags, "sites-per-project", &options.MaxSitesPerProject, f.values.SitesPerProject)
 	overrideIfSet(flags, "new-files", &options.NewFileFraction, f.values.NewFileFraction)
-	options.MinPollInterval = f.values.MinPollInterval
+	options.MinPollInterval, options.HasEdits = f.values.MinPollInterval, f.values.HasEdits
 	var styles []workload.SaveStyle
 	for _, style := range f.styles {
 		styles = append(styles, workload.SaveStyle(style))
@@ -96,13 +96,13 @@ func newLoadCommand() *cobra.Command {
 	var asJSON bool
 	var probeLogPath string
 	var bulkKind string
-	var backlogMebibytes, readingMebibytes uint32
+	var backlogMebibytes, readingMebibytes, clientMebibytes uint32
 	command := &cobra.Command{
 		Use:   "load --cluster FILE",
 		Short: "Drive a checked load over SMB and print its percentiles",
 		Long: `Saves and reads new data in a new top-level directory of the share, at the profile's rate.
 Exits with status 1 if a byte is wrong, a change takes over 30 s to appear, an operation fails
-or a conflict copy appears.`,
+or a conflict copy appears, and with --edits if a node logs corrupt data.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			description, options, err := flags.resolve(command)
@@ -110,6 +110,10 @@ or a conflict copy appears.`,
 				return err
 			}
 			options.BacklogBytes, options.MaxReadingBytes = int64(backlogMebibytes)<<20, int64(readingMebibytes)<<20
+			if options.HasEdits {
+				options.ClientBytesPerSecond = workload.GigabitBytesPerSecond
+			}
+			overrideIfSet(command.Flags(), "client-rate", &options.ClientBytesPerSecond, int64(clientMebibytes)<<20)
 			if probeLogPath != "" {
 				probeLog, err := os.Create(probeLogPath)
 				if err != nil {
@@ -130,6 +134,8 @@ or a conflict copy appears.`,
 	command.Flags().Uint32Var(&backlogMebibytes, "backlog", 0, "MiB to save at the farthest site first, which it uploads during the load")
 	command.Flags().StringVar(&bulkKind, "bulk", "", "traffic at the farthest site during the load: large-copy, tree-copy or cold-reads")
 	command.Flags().Uint32Var(&readingMebibytes, "max-reading", 0, "MiB of concurrent reads of one file at one site from which a read draws another file (default: no limit)")
+	command.Flags().BoolVar(&flags.values.HasEdits, "edits", false, "change 0.5 to 40% of a file with each save, instead of saving new content")
+	command.Flags().Uint32Var(&clientMebibytes, "client-rate", 0, "MiB/s of each save and each probe's read, or 0 for no limit (default: 110 with --edits, else 0)")
 	command.Flags().StringVar(&probeLogPath, "probe-log", "", "file that receives a line of JSON for each probe")
 	command.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	_ = command.MarkFlagRequired("cluster")

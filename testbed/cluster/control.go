@@ -39,6 +39,8 @@ func (c *Cluster) startControlServer() error {
 			http.Error(response, err.Error(), http.StatusInternalServerError)
 		}
 	})
+	c.description.HostControlURLs = c.listControlURLs()
+	mux.HandleFunc("GET "+prefix+"/corruption", newJSONHandler(c.ListCorruptionReports))
 	for index, siteLink := range c.siteLinks {
 		if path := getCountersPath(FormatSiteName(index)); siteLink != nil {
 			mux.HandleFunc("GET "+prefix+path, link.NewCountersHandler(siteLink))

@@ -31,6 +31,8 @@ type Description struct {
 	Sequencers               []string `json:"sequencers,omitempty"`
 	// ControlURL accepts faults. It contains a secret.
 	ControlURL string `json:"control_url,omitempty"`
+	// HostControlURLs has the ControlURL of each machine that runs nodes.
+	HostControlURLs []string `json:"host_control_urls,omitempty"`
 }
 
 // Site is one office.

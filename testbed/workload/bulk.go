@@ -82,8 +82,7 @@ func (r *run) addFarthestSiteSample(saved save, probeSiteIndex int, saveToOpen t
 	default:
 		return
 	}
-	r.recorder.addSample(metric, saveToOpen)
-	r.recorder.addSample(metric+getSizeSuffix(saved.version), saveToOpen)
+	r.recorder.addSizedSample(metric, saved.version, saveToOpen)
 }
 
 // startBulkTraffic saves Options.BacklogBytes and starts Options.Bulk, which runs until stop or its own end.

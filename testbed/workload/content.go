@@ -85,6 +85,13 @@ func identifyStream(input io.Reader) (Version, error) {
 		return Version{}, err
 	}
 	version := Version{ID: binary.LittleEndian.Uint64(buffer[:]), SizeBytes: int64(binary.LittleEndian.Uint64(buffer[8:]))}
+	if uint64(version.SizeBytes)&checksumFlag != 0 {
+		version.SizeBytes &= checksumFlag - 1
+		if err := verifyChecksum(version, buffer[:], byteCount, input); err != nil {
+			return Version{}, err
+		}
+		return version, nil
+	}
 	keyStream, offset := newKeyStream(buffer[:contentHeaderBytes]), int64(contentHeaderBytes)
 	for body := buffer[contentHeaderBytes:byteCount]; err == nil || len(body) > 0; body = buffer[:byteCount] {
 		keyStream.XORKeyStream(body, body)

@@ -30,18 +30,40 @@ func (z Zipf) DrawIndex() int {
 	return index
 }
 
+func (z Zipf) getProbability(index int) float64 {
+	return 1 / float64(index+1) / z.cumulativeWeights[len(z.cumulativeWeights)-1]
+}
+
 // DrawFileSize returns the size of a new version.
 //
 // With a tail, sizes are log-normal with sigma 2 and are capped at 430 times the
 // mean: a mean of 0.7 MB gives a median of 95 kB and a maximum of 300 MB.
 // Without one they vary by under 1%, so that a stat tells versions apart.
 func (o Options) DrawFileSize() int64 {
+	return o.computeFileSize(rand.NormFloat64())
+}
+
+// computeFileSize returns the size that is deviationCount standard deviations above the median.
+func (o Options) computeFileSize(deviationCount float64) int64 {
 	const sigma, maxMultiple = 2.0, 430
 	if !o.HasSizeTail {
 		return o.MeanFileBytes - rand.Int64N(2+o.MeanFileBytes/128)
 	}
-	multiple := math.Exp(sigma*rand.NormFloat64() - sigma*sigma/2)
+	multiple := math.Exp(sigma*deviationCount - sigma*sigma/2)
 	return int64(float64(o.MeanFileBytes) * min(multiple, maxMultiple))
+}
+
+// drawLastingSizes returns a size for each seeded file, by project and popularity. An edited file keeps its size, so with
+// independent draws a few popular files would decide a run. Instead the files cover the quantiles of DrawFileSize in
+// random order, each with a width that is its share of the saves.
+func (o Options) drawLastingSizes(projectZipf, fileZipf Zipf) []int64 {
+	sizes, quantile := make([]int64, o.ProjectCount*o.FilesPerProject), 0.0
+	for _, index := range rand.Perm(len(sizes)) {
+		width := projectZipf.getProbability(index/o.FilesPerProject) * fileZipf.getProbability(index%o.FilesPerProject)
+		sizes[index] = o.computeFileSize(math.Sqrt2 * math.Erfinv(2*(quantile+width/2)-1))
+		quantile += width
+	}
+	return sizes
 }
 
 // RunOpenLoop calls operation in a new goroutine at Poisson arrival times until

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"path"
@@ -25,6 +26,10 @@ type loadFile struct {
 	siteLocks []sync.RWMutex
 	// readingBytes, by site index, is the size of the ordinary reads in progress.
 	readingBytes []atomic.Int64
+	// initialBytes, unless 0, is the size of the first version in a load with edits.
+	initialBytes int64
+	// content is the last version in a load with edits. Only the holder of isBusy uses it.
+	content *EditedContent
 
 	mu sync.Mutex
 	// versions holds every attempted save, oldest first.
@@ -45,11 +50,32 @@ func (f *loadFile) addVersion(sizeBytes int64) Version {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	version := NewVersion(sizeBytes)
-	for slices.ContainsFunc(f.versions[max(0, len(f.versions)-2):], func(v Version) bool { return v.SizeBytes == version.SizeBytes }) {
+	for f.hasRecentSize(version.SizeBytes) {
 		version.SizeBytes++
 	}
 	f.versions = append(f.versions, version)
 	return version
+}
+
+// addEditedVersion is addVersion for an edit of the last version. sizeBytes applies to the first, unless the file has initialBytes.
+func (f *loadFile) addEditedVersion(sizeBytes int64) *EditedContent {
+	if f.content == nil {
+		f.content = NewEditedContent(cmp.Or(f.initialBytes, sizeBytes))
+	} else {
+		f.content = f.content.DrawEdit()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for f.hasRecentSize(f.content.Version.SizeBytes) {
+		f.content.AppendNewBytes(1)
+	}
+	f.versions = append(f.versions, f.content.Version)
+	return f.content
+}
+
+// hasRecentSize requires f.mu.
+func (f *loadFile) hasRecentSize(sizeBytes int64) bool {
+	return slices.ContainsFunc(f.versions[max(0, len(f.versions)-2):], func(v Version) bool { return v.SizeBytes == sizeBytes })
 }
 
 // markSeen records that a site served version, and returns 1 + its index, or 0 if it was never saved to this file.
@@ -88,6 +114,11 @@ func newFileSet(options Options, projects []Project, siteCount int) *fileSet {
 	for projectIndex := range projects {
 		for range options.FilesPerProject {
 			set.seeded[projectIndex] = append(set.seeded[projectIndex], set.addFile(projectIndex))
+		}
+	}
+	if options.HasEdits {
+		for index, sizeBytes := range options.drawLastingSizes(set.projectZipf, set.fileZipf) {
+			set.all[index].initialBytes = sizeBytes
 		}
 	}
 	return set

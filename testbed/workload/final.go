@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"sitefs/testbed/cluster"
 )
 
 // checkFinalState lists every project at every site, members or not, and
@@ -41,6 +44,16 @@ func (r *run) checkFinalState(ctx context.Context) {
 		})
 	}
 	group.Wait()
+}
+
+// WatchCorruptionReports returns a function that lists the reports of corruption that the nodes have logged since this
+// call. Its error names the machines that did not answer.
+func WatchCorruptionReports(ctx context.Context, description cluster.Description) func() ([]string, error) {
+	earlierReports, _ := description.ListCorruptionReports(ctx) // All reports of a machine that does not answer count as new.
+	return func() ([]string, error) {
+		reports, err := description.ListCorruptionReports(ctx)
+		return slices.DeleteFunc(reports, func(report string) bool { return slices.Contains(earlierReports, report) }), err
+	}
 }
 
 // compareListing returns the conflict copies among entries, and an error if the other entries differ from files.

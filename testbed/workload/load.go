@@ -8,6 +8,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -63,6 +64,10 @@ func Run(ctx context.Context, description cluster.Description, options Options) 
 	}
 	r := &run{options: options, description: description, sessions: sessions, workers: workers, files: newFileSet(options, projects, len(sessions))}
 	options.Logger.Info("seeding", "files", len(r.files.all), "sessions", len(sessions)*options.SessionsPerSite)
+	var listCorruptionReports func() ([]string, error)
+	if options.HasEdits {
+		listCorruptionReports = WatchCorruptionReports(ctx, description)
+	}
 	r.seedFiles(ctx)
 	if options.OnSeeded != nil {
 		options.OnSeeded()
@@ -79,6 +84,15 @@ func Run(ctx context.Context, description cluster.Description, options Options) 
 	r.checkFinalState(ctx)
 	if err := description.CheckForCrashes(ctx); err != nil {
 		r.recorder.addViolation(ViolationCrash, err)
+	}
+	if options.HasEdits {
+		reports, err := listCorruptionReports()
+		if err != nil {
+			usage.Gaps = append(usage.Gaps, "reports of corruption: "+err.Error())
+		}
+		for _, report := range reports {
+			r.recorder.addViolation(ViolationCorruption, errors.New(report))
+		}
 	}
 	return r.recorder.buildReport(description, options, usage), ctx.Err()
 }
@@ -123,6 +137,7 @@ func (r *run) applyLoad(ctx context.Context) {
 type save struct {
 	file                      *loadFile
 	version                   Version
+	changedBytes              int64
 	siteIndex                 int
 	startedAt, acknowledgedAt time.Time
 }
@@ -166,8 +181,15 @@ func (r *run) saveFile(ctx context.Context, file *loadFile, siteIndex int) (save
 			return save{}, false // readFile has recorded the reason.
 		}
 	}
-	saved := save{file: file, siteIndex: siteIndex, version: file.addVersion(r.options.DrawFileSize())}
-	request.Style, request.Version = file.style, saved.version
+	saved := save{file: file, siteIndex: siteIndex}
+	if r.options.HasEdits {
+		request.Content = file.addEditedVersion(r.options.DrawFileSize())
+		saved.version, saved.changedBytes = request.Content.Version, request.Content.ChangedBytes
+	} else {
+		saved.version = file.addVersion(r.options.DrawFileSize())
+		saved.changedBytes = saved.version.SizeBytes
+	}
+	request.Style, request.Version, request.BytesPerSecond = file.style, saved.version, r.options.ClientBytesPerSecond
 	saved.startedAt = time.Now()
 	result := r.workers.callMethod(siteIndex, "Save", request)
 	// This is no later than the acknowledgement, so the worker's distance never shortens save-to-open.

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"time"
@@ -23,7 +24,12 @@ func Write(ctx context.Context, client *smbclient.Client, filePath string, style
 
 // writeVersion is Write without the whole content in memory.
 func writeVersion(ctx context.Context, client *smbclient.Client, filePath string, style SaveStyle, version Version) error {
-	return client.Run(ctx, OperationTimeout, func(share *smb2.Share) error { return saveContent(share, filePath, style, version) })
+	return WriteStream(ctx, client, filePath, style, version)
+}
+
+// WriteStream saves what content writes. Its output is the open *smb2.File.
+func WriteStream(ctx context.Context, client *smbclient.Client, filePath string, style SaveStyle, content io.WriterTo) error {
+	return client.Run(ctx, OperationTimeout, func(share *smb2.Share) error { return saveContent(share, filePath, style, content) })
 }
 
 // Read opens filePath, reads all of it and closes it.
@@ -36,17 +42,25 @@ func Read(ctx context.Context, client *smbclient.Client, filePath string) (conte
 }
 
 // ReadVersion reads filePath and checks every byte.
-func ReadVersion(ctx context.Context, client *smbclient.Client, filePath string) (version Version, err error) {
+func ReadVersion(ctx context.Context, client *smbclient.Client, filePath string) (Version, error) {
+	version, _, err := readPacedVersion(ctx, client, filePath, 0)
+	return version, err
+}
+
+// readPacedVersion is ReadVersion at up to bytesPerSecond, unless that is 0. It also returns when the first read was answered.
+func readPacedVersion(ctx context.Context, client *smbclient.Client, filePath string, bytesPerSecond int64) (version Version, firstByteTime time.Time, err error) {
 	err = client.Run(ctx, OperationTimeout, func(share *smb2.Share) error {
 		file, err := share.Open(filePath)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		version, err = identifyStream(file)
+		reader := &pacedReader{input: file, lan: newLANLimiter(ctx, bytesPerSecond)}
+		version, err = identifyStream(reader)
+		firstByteTime = reader.firstByteTime
 		return err
 	})
-	return version, err
+	return version, firstByteTime, err
 }
 
 // List returns the entries of directory, sorted by name.

@@ -22,6 +22,10 @@ type Options struct {
 	SessionsPerSite int
 	MeanFileBytes   int64
 	HasSizeTail     bool
+	// HasEdits makes each save of an existing file an EditedContent.DrawEdit of its last version, instead of new content.
+	HasEdits bool
+	// ClientBytesPerSecond, unless 0, limits each save and each probe's read, as a LAN does, and counts in the floor.
+	ClientBytesPerSecond int64
 	// Styles are assigned to files uniformly at random.
 	Styles []SaveStyle
 	// Each project is a directory that SitesPerProject sites work in.
@@ -112,6 +116,7 @@ func (o Options) Validate() error {
 		{"sites per project", float64(o.SitesPerProject), 1, 1000},
 		{"backlog size in bytes", float64(o.BacklogBytes), 0, 1 << 40},
 		{"maximum size of one file's reads in bytes", float64(o.MaxReadingBytes), 0, 1 << 60},
+		{"client rate in bytes per second", float64(o.ClientBytesPerSecond), 0, 1 << 40},
 		{"new file fraction", o.NewFileFraction, 0, 1},
 	} {
 		if isInRange := field.value >= field.minimum && field.value <= field.maximum; !isInRange {

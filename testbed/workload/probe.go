@@ -21,17 +21,25 @@ func ComputePollInterval(elapsed time.Duration) time.Duration {
 // to another through the store: half of each round trip, one store write, and
 // the bytes over the slower link once.
 func ComputeFloor(description cluster.Description, sourceIndex, destinationIndex int, sizeBytes int64) time.Duration {
-	floor := time.Duration(description.StoreLatencyMilliseconds * float64(time.Millisecond))
-	var transmitTime time.Duration
-	for _, siteIndex := range []int{sourceIndex, destinationIndex} {
-		config := description.Sites[siteIndex].LinkConfig()
-		if siteIndex == sourceIndex {
-			config = config.GetUplink()
-		}
-		floor += config.RoundTrip / 2
-		transmitTime = max(transmitTime, config.ComputeTransmitTime(sizeBytes))
-	}
-	return floor + transmitTime
+	return Transfer{SourceIndex: sourceIndex, DestinationIndex: destinationIndex, ChangedBytes: sizeBytes}.ComputeFloor(description)
+}
+
+// Transfer describes one save and its read at another site.
+type Transfer struct {
+	SourceIndex, DestinationIndex int
+	// ChangedBytes must cross both links.
+	ChangedBytes int64
+	// WriteTime and ReadTime are what the whole file needs on the LAN of each site.
+	WriteTime, ReadTime time.Duration
+}
+
+// ComputeFloor returns the minimum from the acknowledgement to the end of the read. The changed bytes may cross the links
+// during the write. The read begins once they are stored, and ends no sooner than they have arrived.
+func (t Transfer) ComputeFloor(description cluster.Description) time.Duration {
+	source, destination := description.Sites[t.SourceIndex].LinkConfig().GetUplink(), description.Sites[t.DestinationIndex].LinkConfig()
+	latency := time.Duration(description.StoreLatencyMilliseconds*float64(time.Millisecond)) + source.RoundTrip/2 + destination.RoundTrip/2
+	uploadTime := max(0, source.ComputeTransmitTime(t.ChangedBytes)-t.WriteTime)
+	return latency + max(uploadTime+t.ReadTime, destination.ComputeTransmitTime(t.ChangedBytes)-t.WriteTime)
 }
 
 // HasFileSize reports whether filePath exists with sizeBytes bytes. It opens the
@@ -53,7 +61,9 @@ func (r *run) probeSave(ctx context.Context, saved save, siteIndex int, isWarm b
 		propagation := (r.description.Sites[saved.siteIndex].LinkConfig().RoundTrip + r.description.Sites[siteIndex].LinkConfig().RoundTrip) / 2
 		Sleep(ctx, time.Until(saved.startedAt.Add(propagation)))
 	}
-	floor := ComputeFloor(r.description, saved.siteIndex, siteIndex, saved.version.SizeBytes)
+	request.BytesPerSecond = r.options.ClientBytesPerSecond
+	lanTime := computeLANTime(saved.version.SizeBytes, request.BytesPerSecond)
+	floor := Transfer{saved.siteIndex, siteIndex, saved.changedBytes, lanTime, lanTime}.ComputeFloor(r.description)
 	var poll Result
 	for isViolationRecorded := false; ; {
 		request.Elapsed = time.Since(saved.acknowledgedAt)
@@ -63,16 +73,25 @@ func (r *run) probeSave(ctx context.Context, saved save, siteIndex int, isWarm b
 				file.style, saved.acknowledgedAt.Sub(saved.startedAt).Round(time.Millisecond)))
 		}
 		polledAt := time.Now()
-		isVisible = poll.HasSize && r.readFile(ctx, request, file, siteIndex).Version == saved.version
+		var read Result
+		if poll.HasSize {
+			read = r.readFile(ctx, request, file, siteIndex)
+		}
+		isVisible = read.Version == saved.version
 		readAt := time.Now()
 		elapsed := readAt.Sub(saved.acknowledgedAt)
 		if isVisible || elapsed > r.probeTimeout {
 			// A timeout enters the percentiles as a lower bound, so that it cannot improve them.
 			r.recorder.addProbe(saved, isWarm, readAt, floor, poll.PollPause)
+			firstByte := elapsed
+			if isVisible {
+				firstByte -= read.FirstByteLead
+			}
+			r.recorder.addSizedSample(MetricFirstByte, saved.version, firstByte)
 			r.addFarthestSiteSample(saved, siteIndex, elapsed)
-			r.options.ProbeLogger.Info("probe", "path", file.path, "style", file.style, "size_bytes", saved.version.SizeBytes, "is_warm", isWarm,
+			r.options.ProbeLogger.Info("probe", "path", file.path, "style", file.style, "size_bytes", saved.version.SizeBytes, "changed_bytes", saved.changedBytes, "is_warm", isWarm,
 				"is_measured", r.probeTimeout == VisibilityTimeout, "source", r.description.Sites[saved.siteIndex].Name, "destination", r.description.Sites[siteIndex].Name,
-				"save_ns", saved.acknowledgedAt.Sub(saved.startedAt), "save_to_stat_ns", polledAt.Sub(saved.acknowledgedAt), "save_to_open_ns", elapsed, "floor_ns", floor)
+				"save_ns", saved.acknowledgedAt.Sub(saved.startedAt), "save_to_stat_ns", polledAt.Sub(saved.acknowledgedAt), "first_byte_ns", firstByte, "save_to_open_ns", elapsed, "floor_ns", floor)
 			if elapsed <= r.probeTimeout {
 				return true
 			}

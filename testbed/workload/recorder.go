@@ -19,12 +19,12 @@ type recorder struct {
 	logger      *slog.Logger
 	redrawCount atomic.Int64
 
-	mu                    sync.Mutex
-	samples               map[string][]time.Duration
-	saveCount             int
-	savedBytes, readBytes int64
-	violationCounts       map[ViolationKind]int
-	examples              []string
+	mu                                  sync.Mutex
+	samples                             map[string][]time.Duration
+	saveCount                           int
+	savedBytes, changedBytes, readBytes int64
+	violationCounts                     map[ViolationKind]int
+	examples                            []string
 }
 
 func newRecorder(logger *slog.Logger) *recorder {
@@ -35,7 +35,7 @@ func (r *recorder) resetSamples() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	clear(r.samples)
-	r.saveCount, r.savedBytes, r.readBytes = 0, 0, 0
+	r.saveCount, r.savedBytes, r.changedBytes, r.readBytes = 0, 0, 0, 0
 }
 
 func (r *recorder) addSample(metric string, duration time.Duration) {
@@ -51,12 +51,19 @@ func getSizeSuffix(version Version) string {
 	return "_large"
 }
 
+// addSizedSample records duration under metric, and again under its class of size.
+func (r *recorder) addSizedSample(metric string, version Version, duration time.Duration) {
+	r.addSample(metric, duration)
+	r.addSample(metric+getSizeSuffix(version), duration)
+}
+
 func (r *recorder) addSave(saved save) {
 	r.addSample(MetricAcknowledgement+getSizeSuffix(saved.version), saved.acknowledgedAt.Sub(saved.startedAt))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.saveCount++
 	r.savedBytes += saved.version.SizeBytes
+	r.changedBytes += saved.changedBytes
 }
 
 func (r *recorder) addRead(read Result) {
@@ -71,15 +78,12 @@ func (r *recorder) addProbe(saved save, isWarm bool, readAt time.Time, floor, po
 	if isWarm {
 		suffix = "_warm" + getSizeSuffix(saved.version)
 	}
-	r.addSample(MetricSaveToOpen, readAt.Sub(saved.acknowledgedAt))
+	r.addSizedSample(MetricSaveToOpen, saved.version, readAt.Sub(saved.acknowledgedAt))
 	r.addSample(MetricSaveToOpen+suffix, readAt.Sub(saved.acknowledgedAt))
-	r.addSample(MetricSaveToOpen+getSizeSuffix(saved.version), readAt.Sub(saved.acknowledgedAt))
 	r.addSample(MetricStartToOpen, readAt.Sub(saved.startedAt))
-	r.addSample(MetricFloor, floor)
 	r.addSample(MetricStartToOpen+suffix, readAt.Sub(saved.startedAt))
-	r.addSample(MetricFloor+getSizeSuffix(saved.version), floor)
-	r.addSample(MetricAboveFloor, readAt.Sub(saved.acknowledgedAt)-floor)
-	r.addSample(MetricAboveFloor+getSizeSuffix(saved.version), readAt.Sub(saved.acknowledgedAt)-floor)
+	r.addSizedSample(MetricFloor, saved.version, floor)
+	r.addSizedSample(MetricAboveFloor, saved.version, readAt.Sub(saved.acknowledgedAt)-floor)
 	r.addSample(MetricPollPause, pollPause)
 }
 
@@ -103,7 +107,7 @@ func (r *recorder) buildReport(description cluster.Description, options Options,
 	report := &Report{
 		SiteCount: len(description.Sites), SessionCount: len(description.Sites) * options.SessionsPerSite,
 		SitesPerProject: min(max(options.SitesPerProject, options.MaxSitesPerProject), len(description.Sites)), DurationSeconds: options.Duration.Seconds(),
-		SaveCount: r.saveCount, SavedBytes: r.savedBytes, ReadBytes: r.readBytes, RedrawCount: r.redrawCount.Load(), Usage: usage,
+		SaveCount: r.saveCount, SavedBytes: r.savedBytes, ChangedBytes: r.changedBytes, ReadBytes: r.readBytes, RedrawCount: r.redrawCount.Load(), Usage: usage,
 		Latencies: map[string]Summary{}, ViolationCounts: r.violationCounts, ViolationExamples: r.examples,
 	}
 	for metric, samples := range r.samples {

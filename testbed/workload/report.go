@@ -11,13 +11,15 @@ import (
 	"time"
 )
 
-// Keys of Report.Latencies. The first seven take the suffix _small or _large;
+// Keys of Report.Latencies. The first eight take the suffix _small or _large;
 // save-to-open and start-to-open take _warm or _cold before it.
 const (
 	// MetricAcknowledgement runs from a save's first request to its last response.
 	MetricAcknowledgement = "acknowledgement"
 	// MetricSaveToOpen runs from the acknowledgement until another site has read the whole file.
 	MetricSaveToOpen = "save_to_open"
+	// MetricFirstByte runs from the acknowledgement until another site's first read, of up to 1 MiB, is answered.
+	MetricFirstByte = "first_byte"
 	// MetricFromFarthestSite and MetricToFarthestSite are save-to-open of the saves and of the probes at the
 	// site farthest from the store.
 	MetricFromFarthestSite = "from_farthest_site"
@@ -49,6 +51,7 @@ const (
 	ViolationFinalState   ViolationKind = "wrong_final_listing"
 	ViolationError        ViolationKind = "operation_failed"
 	ViolationCrash        ViolationKind = "node_crashed"
+	ViolationCorruption   ViolationKind = "corruption_logged"
 )
 
 // Summary describes a set of durations, in milliseconds.
@@ -80,8 +83,9 @@ type Report struct {
 	DurationSeconds   float64               `json:"duration_seconds"`
 	SaveCount         int                   `json:"save_count"`
 	SavedBytes        int64                 `json:"saved_bytes"`
-	ReadBytes         int64                 `json:"read_bytes"`   // Without probes and editors.
-	RedrawCount       int64                 `json:"redraw_count"` // See Options.MaxReadingBytes.
+	ChangedBytes      int64                 `json:"changed_bytes"` // The part of SavedBytes that no earlier version has.
+	ReadBytes         int64                 `json:"read_bytes"`    // Without probes and editors.
+	RedrawCount       int64                 `json:"redraw_count"`  // See Options.MaxReadingBytes.
 	Latencies         map[string]Summary    `json:"latencies"`
 	Usage             Usage                 `json:"usage"`
 	ViolationCounts   map[ViolationKind]int `json:"violation_counts"`
@@ -99,9 +103,9 @@ func (r *Report) Err() error {
 // WriteText prints the report as tables.
 func (r *Report) WriteText(output io.Writer) {
 	saveCount := float64(max(r.SaveCount, 1))
-	fmt.Fprintf(output, "%d sites, %d sessions, up to %d sites per project: %d saves in %.0f s (%.1f/s), mean %.1f KiB; reads of %.0f MiB/s, %d drawn again\n\n",
+	fmt.Fprintf(output, "%d sites, %d sessions, up to %d sites per project: %d saves in %.0f s (%.1f/s), mean %.1f KiB, %.1f of them new; reads of %.0f MiB/s, %d drawn again\n\n",
 		r.SiteCount, r.SessionCount, r.SitesPerProject, r.SaveCount, r.DurationSeconds,
-		float64(r.SaveCount)/r.DurationSeconds, float64(r.SavedBytes)/saveCount/1024, float64(r.ReadBytes>>20)/r.DurationSeconds, r.RedrawCount)
+		float64(r.SaveCount)/r.DurationSeconds, float64(r.SavedBytes)/saveCount/1024, float64(r.ChangedBytes)/saveCount/1024, float64(r.ReadBytes>>20)/r.DurationSeconds, r.RedrawCount)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ms\tcount\tp50\tp90\tp99\tmax")
 	for _, metric := range slices.Sorted(maps.Keys(r.Latencies)) {

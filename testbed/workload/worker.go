@@ -46,6 +46,10 @@ type Request struct {
 	Path         string
 	Style        SaveStyle
 	Version      Version
+	// Content, if not nil, is saved instead of the generated content of Version.
+	Content *EditedContent
+	// BytesPerSecond, unless 0, limits a save or a read.
+	BytesPerSecond int64
 	// Elapsed is the time since the acknowledgement at which a poll begins, and Timeout that at which it ends.
 	Elapsed, Timeout, MinPollInterval time.Duration
 }
@@ -57,7 +61,9 @@ type Result struct {
 	FailureText string
 	// Duration is measured at the worker.
 	Duration time.Duration
-	Version  Version
+	// FirstByteLead is the time from a read's first response to its end.
+	FirstByteLead time.Duration
+	Version       Version
 	// HasSize, WasMissing and PollPause describe a poll. Its failure is that of its last stat.
 	HasSize, WasMissing bool
 	PollPause           time.Duration
@@ -105,14 +111,22 @@ func (w *Worker) runOperation(request Request, result *Result, operation func(*s
 // Save saves the content of request.Version.
 func (w *Worker) Save(request Request, result *Result) error {
 	return w.runOperation(request, result, func(client *smbclient.Client) error {
-		return writeVersion(w.ctx, client, request.Path, request.Style, request.Version)
+		content := PacedContent{w.ctx, request.Version, request.BytesPerSecond}
+		if request.Content != nil {
+			content.Content = request.Content
+		}
+		return WriteStream(w.ctx, client, request.Path, request.Style, content)
 	})
 }
 
 // Read reads a file and checks every byte.
 func (w *Worker) Read(request Request, result *Result) error {
 	return w.runOperation(request, result, func(client *smbclient.Client) (err error) {
-		result.Version, err = ReadVersion(w.ctx, client, request.Path)
+		var firstByteTime time.Time
+		result.Version, firstByteTime, err = readPacedVersion(w.ctx, client, request.Path, request.BytesPerSecond)
+		if err == nil {
+			result.FirstByteLead = time.Since(firstByteTime)
+		}
 		return err
 	})
 }
