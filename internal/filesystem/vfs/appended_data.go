@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
+	"sitefs/internal/filesystem/fallback"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
@@ -96,7 +97,7 @@ func (h *fileHandle) checkExtension(previous, next *record.Version) (isExtension
 
 // hasStoredDataPrefix is hasDataPrefix for versions of any size. It compares their manifests, and fetches the chunks that differ.
 func (v *Volume) hasStoredDataPrefix(version, prefix *record.Version) (bool, error) {
-	ctx, cancel := v.config.Runtime.WithTimeout(v.lifetime, graceFetchTimeout)
+	ctx, cancel := v.config.Runtime.WithTimeout(v.lifetime, fallback.GraceFetchTimeout)
 	defer cancel()
 	start, err := v.config.Cache.CountCommonPrefixBytes(ctx, version.Content, prefix.Content)
 	length := max(namespace.DataSize(prefix)-start, 0)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"sitefs/internal/filesystem/fallback"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -14,22 +15,8 @@ import (
 
 // selection is the progress of choosing the version behind a handle.
 type selection struct {
+	fallback.Open
 	options DataOptions
-	// isNamedStream is set if the handle is not for the file's data.
-	isNamedStream bool
-	// mayFetch allows attach to return with uncached set, and nothing attached.
-	mayFetch bool
-	// uncached is a head, with retained content, that has a cached predecessor.
-	uncached *record.Version
-	// prefersCached chooses the later of those two that is cached, unless the current head is.
-	prefersCached bool
-	// wasFetched is set once all of uncached has been downloaded, whether or not the cache has kept it.
-	wasFetched bool
-	// predecessor is that cached version, and predecessorKey the name that the file had then.
-	predecessor    *snapshot
-	predecessorKey namespace.Key
-	// partialReaders are the users who have read part of a later version than predecessor.
-	partialReaders []string
 
 	// mayStayPinned allows attach to give a pinned handle no session, although options ask for one.
 	mayStayPinned bool
@@ -38,10 +25,6 @@ type selection struct {
 	// mayAwaitOverwrite allows attach to return with overwriteStart set, and nothing attached.
 	mayAwaitOverwrite bool
 	overwriteStart    *overwriteStart
-
-	key namespace.Key
-	// served is set if the name's state must record the chosen version.
-	served *record.Version
 }
 
 func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
@@ -65,13 +48,14 @@ func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 		h.FollowAppends()
 	}
 	h.preloadRecords()
-	s := &selection{options: options, isNamedStream: h.getStream() != "", mayFetch: !options.Truncate, mayStayPinned: mayStayPinned}
+	s := &selection{options: options, mayStayPinned: mayStayPinned}
+	s.Open = fallback.Open{Client: h.client.getDevice(), IsNamedStream: h.getStream() != "", Truncates: options.Truncate, MayFetch: !options.Truncate}
 	if err := h.attachAfterOverwriteStart(ctx, s); err != nil {
 		return err
 	}
-	if s.uncached != nil {
-		defer v.config.Cache.Release(s.uncached.Content)
-		s.mayFetch, s.prefersCached = false, !h.waitForHead(ctx, s)
+	if s.Uncached != nil {
+		defer v.config.Cache.Release(s.Uncached.Content)
+		v.versions.WaitForHead(ctx, &s.Open, options.checkFallback(newFallbackSnapshot(s.Predecessor)) == nil)
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -110,12 +94,12 @@ func (h *fileHandle) joinWithoutFetch() error {
 func (h *fileHandle) attach(s *selection) error {
 	v, file := h.volume, h.node
 	return v.readNode(file, func(view *replica.View) error {
-		s.key = file.getKey(view)
+		s.Key = file.getKey(view)
 		shown, err := file.lookup(view)
 		if err != nil {
 			return err
 		}
-		state, err := getSharedRecord[record.NameState](v, view, makeLocalKey(nameTable, s.key.DirectoryID, s.key.Name))
+		state, err := getSharedRecord[record.NameState](v, view, makeLocalKey(nameTable, s.Key.DirectoryID, s.Key.Name))
 		if err != nil {
 			return err
 		} else if state == nil {
@@ -129,7 +113,7 @@ func (h *fileHandle) attach(s *selection) error {
 		} else if shown.Version == nil && !s.options.Write && h.isReplacedSinceOpen(view) {
 			shown.Version, state = h.opened, &record.NameState{}
 		}
-		shown.Version = v.usePendingContent(view, s.key, shown.Version)
+		shown.Version = v.usePendingContent(view, s.Key, shown.Version)
 		v.retainNode(file) // For a new branch.
 		file.mu.Lock()
 		branchCount := len(file.branches)
@@ -143,7 +127,7 @@ func (h *fileHandle) attach(s *selection) error {
 		if err != nil || !s.options.Write {
 			return err
 		}
-		return h.recordLoadedHead(view, s.key)
+		return h.recordLoadedHead(view, s.Key)
 	})
 }
 
@@ -267,7 +251,7 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 		return nil, nil, ErrNotFound
 	}
 	if chosen == nil || !isOwnLineage(chosen) {
-		chosen, s.served = pinned, nil
+		chosen, s.Served = pinned, nil
 	}
 	if needsSession {
 		if shared := h.findSharedBranch(chosen.version); shared != nil {

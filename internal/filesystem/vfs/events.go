@@ -100,7 +100,7 @@ func (v *Volume) applyRemoteEvents(events []replica.Event) {
 		case replica.EventRescan:
 			err = v.removeAliasesIf(func(*record.DirectoryAlias) bool { return false }) // A snapshot has no event for a new directory.
 			v.announceOpenFiles(v.listOpenFiles)
-			v.background.Go(func() error { return v.resumePrefetches(v.lifetime) })
+			v.background.Go(func() error { return v.versions.ResumePrefetches(v.lifetime) })
 			v.publishEvent(func(*replica.View) Event { return Event{Kind: EventRescan} })
 		}
 		if err != nil {
@@ -121,7 +121,7 @@ func (v *Volume) publishEvent(build func(*replica.View) Event) {
 func (v *Volume) applyFileEvent(change replica.Event, isBulk bool) error {
 	key, before, after := change.Key, change.OldVersion, change.Version
 	// The arrival is recorded first, so that a client that reacts to the event finds it.
-	err := v.prefetchRemoteVersion(key, before, after)
+	err := v.versions.ApplyChange(key, before, after)
 	if namespace.IsLive(after) && (!namespace.IsLive(before) || namespace.AreDistinctNames(before.Name, after.Name)) && v.isFileOpen(key) {
 		v.followVariantName(key)
 	}

@@ -180,7 +180,7 @@ func (h *fileHandle) describe() (info Info, hasStream bool, err error) {
 		if err != nil {
 			return err
 		}
-		fallback, err := h.volume.findFallback(view, h.node.getKey(view))
+		fallback, err := h.volume.versions.FindFallback(view, h.node.getKey(view))
 		if err != nil {
 			return err
 		}

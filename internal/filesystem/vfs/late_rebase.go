@@ -181,5 +181,5 @@ func (v *Volume) fetchRebaseSource(ctx context.Context, content *record.Content)
 	} else if content.GetLocalId() != 0 {
 		return fmt.Errorf("local content %x is neither in the journal nor stored", content.LocalId)
 	}
-	return v.fetchWithin(ctx, content, lateRebaseFetchTimeout)
+	return v.versions.FetchWithin(ctx, content, lateRebaseFetchTimeout)
 }

@@ -5,12 +5,7 @@ import (
 	"slices"
 
 	"sitefs/internal/filesystem/namespace"
-	"sitefs/internal/storage/record"
 )
-
-// A head that takes long to fetch is read as it arrives. Its cached predecessor stays the version served
-// until the fetch is complete, so an outage leaves the file readable. A user who has been given part of the
-// head that it lacks does not get it, because the file would go backwards, and a resumed copy would join two versions.
 
 // partialReadState holds the records that wait for a handle's reads. It is guarded by node.mu.
 type partialReadState struct {
@@ -20,21 +15,13 @@ type partialReadState struct {
 	use *pendingUse
 }
 
-// listPartialReaders returns the users who have read part of a later version than state.Served.
-func listPartialReaders(state *record.NameState) []string {
-	if state.PartialReadFallbackId != state.Served.GetSaveId() {
-		return nil
-	}
-	return state.PartialReaders
-}
-
 // checkPartialRead runs before a read of length bytes at offset returns.
 func (h *fileHandle) checkPartialRead(ctx context.Context, offset, length int64) error {
 	h.trackUse(length)
 	h.node.mu.Lock()
 	state, head := h.partialRead, h.getSnapshot().version
 	h.node.mu.Unlock()
-	if length == 0 || state.headKey == nil || h.volume.isRangeInFallback(*state.headKey, head, offset, offset+length) {
+	if length == 0 || state.headKey == nil || h.volume.versions.IsRangeInFallback(*state.headKey, head, offset, offset+length) {
 		return nil
 	}
 	return h.recordPartialReader(ctx, *state.headKey)
@@ -55,19 +42,6 @@ func (h *fileHandle) recordFailedRead(ctx context.Context) error {
 	return h.recordPartialReader(ctx, *headKey)
 }
 
-// isRangeInFallback reports whether the version served at key has the bytes of head from start to end, and is no longer.
-// A program that has read those, and then reads as many bytes as head has, gets all of that version.
-func (v *Volume) isRangeInFallback(key namespace.Key, head *record.Version, start, end int64) bool {
-	state, _, err := v.getServedAndHead(key)
-	served := state.GetServed()
-	if err != nil || end > namespace.DataSize(served) || namespace.DataSize(served) > namespace.DataSize(head) {
-		return false
-	}
-	isEqual := true
-	v.config.Cache.VisitChangedBytes(head.Content, v.config.Cache.ResolveAlias(served.Content), start, end, func(int64, int64) { isEqual = false })
-	return isEqual
-}
-
 // syncIfComplete makes the cached data durable before the read returns with which the handle has all of it.
 // Of parallel reads, that need not be the one of the last byte.
 func (h *fileHandle) syncIfComplete(ctx context.Context, offset, length int64) {
@@ -86,16 +60,7 @@ func (h *fileHandle) syncIfComplete(ctx context.Context, offset, length int64) {
 }
 
 func (h *fileHandle) recordPartialReader(ctx context.Context, key namespace.Key) error {
-	h.volume.updateRecordsIn(key.DirectoryID, func(t *transaction) error {
-		state, err := getNameState(t.View, key)
-		if readers := listPartialReaders(state); err == nil && !slices.Contains(readers, h.client.User) {
-			state.PartialReaders = append(readers, h.client.User)
-			state.PartialReadFallbackId = state.Served.GetSaveId()
-			t.putNameState(key, state)
-		}
-		return err
-	})
-	err := h.volume.syncRecords(ctx)
+	err := h.volume.versions.RecordPartialReader(ctx, key, h.client.User)
 	if err == nil {
 		h.setPartialRead(nil)
 	}

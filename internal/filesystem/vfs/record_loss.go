@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"sitefs/internal/filesystem/fallback"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -78,5 +79,5 @@ func (v *Volume) mayHaveLostRecord(view *replica.View, s *snapshot) (bool, error
 		return false, err
 	}
 	// Deleted content matters only if the delete can be a step of the save that is being checked.
-	return s.tombstone == nil || time.Duration(loss.LastUseTime-s.tombstone.SaveTime) <= maxRetryDelay, nil
+	return s.tombstone == nil || time.Duration(loss.LastUseTime-s.tombstone.SaveTime) <= fallback.MaxRetryDelay, nil
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
@@ -157,7 +156,7 @@ func (h *fileHandle) undoDeleteIfRefused(ctx context.Context) (err error) {
 		h.node.mu.Unlock()
 		if b.isNew && isRefused {
 			err = errors.Join(err, h.volume.undoDelete(ctx, b))
-			h.volume.arrivals.add(h.openedKey, time.Time{}, true) // Its event follows that of the removal.
+			h.volume.versions.AnnounceLater(h.openedKey) // Its event follows that of the removal.
 		}
 	}
 	return err

@@ -51,8 +51,8 @@ func (v *Volume) fetchCompared(ctx context.Context, review *record.SaveReview, r
 	ctx, cancel := v.config.Runtime.WithTimeout(ctx, reviewFetchTimeout)
 	defer cancel()
 	if request.older, isGuess, err = v.locateOlder(ctx, key, request.older, review.Replaced); err == nil && request.older.isKnown() {
-		if err = v.fetchWithin(ctx, request.older.content, reviewFetchTimeout); err == nil {
-			err = v.fetchWithin(ctx, request.newer.content, reviewFetchTimeout)
+		if err = v.versions.FetchWithin(ctx, request.older.content, reviewFetchTimeout); err == nil {
+			err = v.versions.FetchWithin(ctx, request.newer.content, reviewFetchTimeout)
 		}
 	}
 	if err != nil && !v.config.IsStoreReachable() {

@@ -2,8 +2,10 @@ package vfs
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
+	"sitefs/internal/filesystem/fallback"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -12,17 +14,17 @@ import (
 // describeFallback gives info, a file in directoryID, the size and write time of the version that an open gets.
 // Backup programs read as many bytes as a listing gave.
 func (v *Volume) describeFallback(view *replica.View, directoryID uint64, info *Info) error {
-	if info.IsDirectory || !v.mayServeFallbacks(directoryID) {
+	if info.IsDirectory || !v.versions.MayServeFallbacks(directoryID) {
 		return nil
 	}
-	fallback, err := v.findFallback(view, namespace.NewKey(directoryID, info.Name))
-	info.useDataOf(fallback)
+	cached, err := v.versions.FindFallback(view, namespace.NewKey(directoryID, info.Name))
+	info.useDataOf(cached)
 	return err
 }
 
 // describeFallbacks is describeFallback for a sorted page of a listing.
 func (v *Volume) describeFallbacks(view *replica.View, directoryID uint64, page []Info) error {
-	if !v.mayServeFallbacks(directoryID) {
+	if !v.versions.MayServeFallbacks(directoryID) {
 		return nil
 	}
 	indexes, err := listIndexesWithState(view, directoryID, page)
@@ -52,28 +54,11 @@ func listIndexesWithState(view *replica.View, directoryID uint64, page []Info) (
 	return indexes, err
 }
 
-func (v *Volume) mayServeFallbacks(directoryID uint64) bool {
-	return !v.config.IsStoreReachable() || v.arrivals.containsDirectory(directoryID)
-}
-
-// findFallback returns the version that an outage or a grace serves in place of the head of key, or nil.
-func (v *Volume) findFallback(view *replica.View, key namespace.Key) (*record.Version, error) {
-	if v.config.IsStoreReachable() && !v.arrivals.isServingOld(key, v.now()) {
-		return nil, nil
-	}
-	state, err := getNameState(view, key)
-	if err != nil || state.Served == nil || v.findFile(key).reservesName() {
-		return nil, err
-	}
-	shown, err := view.Lookup(key)
-	return v.resolveFallback(state.Served, shown.Version), err
-}
-
-// useDataOf does nothing if fallback is nil.
-func (info *Info) useDataOf(fallback *record.Version) {
-	if fallback != nil {
-		info.Fallback = &FallbackInfo{SecurityDescriptor: fallback.Metadata.GetSecurityDescriptor(), headSize: info.Size, headWriteTime: info.WriteTime}
-		info.Size, info.WriteTime = namespace.DataSize(fallback), fallback.Metadata.GetWriteTime()
+// useDataOf does nothing if cached is nil.
+func (info *Info) useDataOf(cached *record.Version) {
+	if cached != nil {
+		info.Fallback = &FallbackInfo{SecurityDescriptor: cached.Metadata.GetSecurityDescriptor(), headSize: info.Size, headWriteTime: info.WriteTime}
+		info.Size, info.WriteTime = namespace.DataSize(cached), cached.Metadata.GetWriteTime()
 	}
 }
 
@@ -82,4 +67,96 @@ func (info *Info) RemoveFallback() {
 	if info.Fallback != nil {
 		info.Size, info.WriteTime, info.Fallback = info.Fallback.headSize, info.Fallback.headWriteTime, nil
 	}
+}
+
+// WaitForArrivals implements DirectoryHandle.
+func (h *directoryHandle) WaitForArrivals(ctx context.Context, isListed func(foldedName string) bool, prepareToBlock func()) {
+	h.volume.versions.WaitForArrivals(ctx, h.opened.Id, isListed, prepareToBlock)
+}
+
+// WaitForArrival implements FileHandle.
+func (h *fileHandle) WaitForArrival(ctx context.Context, prepareToBlock func()) (wasArriving bool) {
+	return h.volume.versions.WaitForArrival(ctx, h.openedKey, prepareToBlock)
+}
+
+// RecordListing implements DirectoryHandle.
+func (h *directoryHandle) RecordListing(ctx context.Context, page []Info, isListed func(foldedName string) bool, prepareToBlock func()) error {
+	v := h.volume
+	heads, err := v.findListedHeads(h.opened.Id, page, isListed)
+	if err == nil && v.versions.WaitForPage(ctx, h.opened.Id, heads, prepareToBlock) && !v.config.IsStoreReachable() {
+		heads, err = v.findListedHeads(h.opened.Id, page, isListed)
+	}
+	if err != nil {
+		return err
+	}
+	return v.versions.RecordListedHeads(ctx, heads, prepareToBlock)
+}
+
+// RecordQuery implements FileHandle.
+func (h *fileHandle) RecordQuery(ctx context.Context, info *Info, prepareToBlock func()) error {
+	h.node.mu.Lock()
+	hasData := h.getSnapshot() != nil
+	h.node.mu.Unlock()
+	if hasData {
+		return nil // OpenData has recorded its version.
+	}
+	heads, err := h.findQueriedHead(info)
+	if err == nil && h.volume.versions.WaitForQuery(ctx, heads, prepareToBlock) {
+		if *info, err = h.Info(); err == nil {
+			heads, err = h.findQueriedHead(info)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return h.volume.versions.RecordListedHeads(ctx, heads, prepareToBlock)
+}
+
+// findQueriedHead is findListedHeads for a result of Info.
+func (h *fileHandle) findQueriedHead(info *Info) ([]fallback.ListedHead, error) {
+	page := []Info{*info}
+	heads, err := h.volume.findListedHeads(h.node.directoryID.Load(), page, func(string) bool { return true })
+	*info = page[0]
+	return heads, err
+}
+
+func (v *Volume) findListedHeads(directoryID uint64, page []Info, isListed func(string) bool) (heads []fallback.ListedHead, err error) {
+	err = v.readIn(directoryID, func(view *replica.View) error {
+		id := view.ResolveDirectoryID(directoryID)
+		if err := view.LockDirectory(id); err != nil {
+			return err
+		}
+		indexes, err := listIndexesWithState(view, id, page)
+		heads = nil
+		for position := 0; position < len(indexes) && err == nil; position++ {
+			info := &page[indexes[position]]
+			key := namespace.NewKey(id, info.Name)
+			if info.IsDirectory || info.Fallback != nil || !isListed(key.Name) {
+				continue
+			}
+			var head *fallback.ListedHead
+			var cached *record.Version
+			if head, cached, err = v.versions.FindListedHead(view, key, info.Size, info.WriteTime); head != nil {
+				heads = append(heads, *head)
+			}
+			info.useDataOf(cached)
+		}
+		return err
+	})
+	return heads, err
+}
+
+// SizeRecorder is implemented by the handles of live files.
+type SizeRecorder interface {
+	// RecordSize replaces FileHandle.RecordQuery for a request that must not wait. It affects only the handle's device.
+	RecordSize(info *Info)
+}
+
+func (h *fileHandle) RecordSize(info *Info) {
+	if info.Fallback != nil || h.getStream() != "" {
+		return
+	}
+	_ = h.volume.readNode(h.node, func(view *replica.View) error { // The next open reports an error.
+		return h.volume.versions.RecordSize(view, h.node.getKey(view), h.client.getDevice(), info.Size)
+	})
 }

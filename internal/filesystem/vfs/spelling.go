@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"sitefs/internal/filesystem/fallback"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 )
@@ -110,7 +111,7 @@ func (v *Volume) resolveName(view *replica.View, parentID uint64, name string) (
 		aliased, err = v.resolveShortName(view, parentID, name)
 	}
 	// A save that has taken the file from its name must return there, and so must a directory's old path.
-	wasRemoved := aliased.shown.Version.GetSaveTime() > found.shown.Version.GetSaveTime() && v.getAge(aliased.shown.Version.SaveTime) <= maxRetryDelay
+	wasRemoved := aliased.shown.Version.GetSaveTime() > found.shown.Version.GetSaveTime() && v.getAge(aliased.shown.Version.SaveTime) <= fallback.MaxRetryDelay
 	if aliased.storedName != "" || wasRemoved || v.findAlias(view, aliased.key) != nil {
 		return aliased, err
 	}

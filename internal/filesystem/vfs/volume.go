@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sitefs/internal/filesystem/fallback"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/filesystem/savestep"
@@ -113,7 +114,6 @@ type Volume struct {
 	events         eventQueue
 	notifications  notificationTimes
 	locks          heldLocks
-	recentDeletes  recentDeletes
 	removals       removalTable
 	visits         visitTable
 	reviews        reviewQueues
@@ -134,10 +134,8 @@ type Volume struct {
 	pendingUndoIDs  sync.Map
 	hotJournals     hotJournalTracker
 	discardedDrafts discardedDraftTracker
-	arrivals        *arrivalTable
+	versions        *fallback.Selector
 	counters        counters
-	prefetcher      *prefetch.Scheduler
-	prefetchRetries *platform.TimerQueue[namespace.Key]
 	missPrefetcher  *prefetch.Engine
 }
 
@@ -179,13 +177,11 @@ func New(config Config) (*Volume, error) {
 		branchTimers:     platform.NewTimerQueue[*branch](config.Runtime, openfile.IdleInterval),
 		hotJournals:      hotJournalTracker{checks: platform.NewTimerQueue[namespace.Key](config.Runtime, hotJournalCheckDelay)},
 		discardedDrafts:  discardedDraftTracker{checks: platform.NewTimerQueue[namespace.Key](config.Runtime, discardedDraftCheckDelay)},
-		arrivals:         newArrivalTable(config.Runtime),
-		prefetchRetries:  platform.NewTimerQueue[namespace.Key](config.Runtime, prefetchRetryInterval),
 	}
 	v.inspectedCopies.startTime = v.now().UnixNano()
 	v.lastReaderID.Store(uint64(v.now().UnixNano()))
 	v.lifetime, v.stopLifetime = config.Runtime.WithCancel(context.Background())
-	v.prefetcher = prefetch.NewScheduler(v.lifetime, config.Runtime, v.background, v.fetchHead)
+	v.versions = v.newSelector()
 	v.missPrefetcher = prefetch.NewEngine(config.Runtime, prefetchSource{v}, config.Cache, config.Cache.Statistics().MaxCacheBytes)
 	for _, step := range []func() error{v.loadAliases, v.loadKeptDirectories, v.loadLocks, v.finishMerges, v.buildPathTable, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadHotJournals, v.loadDiscardedDrafts, v.loadOpenFiles, v.loadReviews, v.recordUncleanRestart} {
 		if err := step(); err != nil {
@@ -204,10 +200,10 @@ func New(config Config) (*Volume, error) {
 func (v *Volume) Run(ctx context.Context) error {
 	err := platform.RunTasks(ctx, v.config.Runtime,
 		func(ctx context.Context) error { return v.branchTimers.Run(ctx, v.checkDraft) },
-		func(ctx context.Context) error { return v.arrivals.timers.Run(ctx, v.checkArrival) },
+		v.versions.RunArrivalChecks,
 		func(ctx context.Context) error { return v.unrecoveredSaves.Run(ctx, v.retryRecovery) },
 		func(ctx context.Context) error { return v.deletedFiles.expiries.Run(ctx, v.expireDelete) },
-		func(ctx context.Context) error { return v.prefetchRetries.Run(ctx, v.retryPrefetch) },
+		v.versions.RunPrefetchRetries,
 		func(ctx context.Context) error { return v.removals.expiries.Run(ctx, v.expireRemoval) },
 		func(ctx context.Context) error { return v.reviews.fetching.Run(ctx, v.runReview) },
 		func(ctx context.Context) error { return v.reviews.comparing.Run(ctx, v.runReview) },
@@ -217,7 +213,7 @@ func (v *Volume) Run(ctx context.Context) error {
 		func(ctx context.Context) error { return v.hotJournals.checks.Run(ctx, v.checkHotJournal) },
 		func(ctx context.Context) error { return v.discardedDrafts.checks.Run(ctx, v.checkDiscardedDrafts) },
 		v.missPrefetcher.Run, v.scheduleAllDirectoryChecks,
-		v.markRunning, v.resumePrefetches, v.expireRecords, v.resendLoadRecords)
+		v.markRunning, v.versions.ResumePrefetches, v.expireRecords, v.resendLoadRecords)
 	v.stopLifetime()
 	return errors.Join(err, v.background.Wait())
 }

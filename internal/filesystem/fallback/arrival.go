@@ -1,4 +1,4 @@
-package vfs
+package fallback
 
 import (
 	"context"
@@ -9,7 +9,6 @@ import (
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
-	"sitefs/internal/replication/replica"
 )
 
 // This file tracks the heads that are being fetched to replace a cached version.
@@ -18,8 +17,8 @@ const (
 	// graceInterval is how long after its arrival a head may stay unserved while it is being fetched.
 	// It leaves a third of the 30 seconds for the feed.
 	graceInterval = 20 * time.Second
-	// graceFetchTimeout is how long an open waits for the head during graceInterval.
-	graceFetchTimeout = 3 * time.Second
+	// GraceFetchTimeout is how long an open waits for the head during graceInterval.
+	GraceFetchTimeout = 3 * time.Second
 )
 
 // arrivalTable holds the names whose head is not cached although an older version is.
@@ -43,9 +42,9 @@ type arrival struct {
 	hasListingTimedOut bool
 }
 
-// isRecent reports whether a wait of graceFetchTimeout from now ends before the grace deadline.
+// isRecent reports whether a wait of GraceFetchTimeout from now ends before the grace deadline.
 func (a *arrival) isRecent(now time.Time) bool {
-	return a.graceDeadline.Sub(now) > graceFetchTimeout
+	return a.graceDeadline.Sub(now) > GraceFetchTimeout
 }
 
 // isAwaited reports whether a listing or an open for attributes waits for the head: it is recent, and no wait has timed out.
@@ -118,7 +117,7 @@ func (a *arrivalTable) isGraceSuspended(now time.Time) bool {
 	return now.Before(a.graceResumeTime)
 }
 
-// hasGrace reports whether an open of key that starts at now may stop waiting for the head after graceFetchTimeout.
+// hasGrace reports whether an open of key that starts at now may stop waiting for the head after GraceFetchTimeout.
 func (a *arrivalTable) hasGrace(key namespace.Key, now time.Time) bool {
 	entry, _ := a.get(key)
 	return entry.isRecent(now) && !a.isGraceSuspended(now)
@@ -138,32 +137,30 @@ func (a *arrivalTable) containsDirectory(directoryID uint64) bool {
 
 // SuspendGrace makes opens wait for the versions that have arrived so far. A gateway calls it after
 // catching up, because an old disk's last served versions are older than those its clients have seen.
-func (v *Volume) SuspendGrace() {
-	v.arrivals.mu.Lock()
-	defer v.arrivals.mu.Unlock()
-	v.arrivals.graceResumeTime = v.now().Add(graceInterval)
+func (s *Selector) SuspendGrace() {
+	s.arrivals.mu.Lock()
+	defer s.arrivals.mu.Unlock()
+	s.arrivals.graceResumeTime = s.now().Add(graceInterval)
 }
 
 // checkArrival ends the entry of key once opens would no longer get the old version.
-func (v *Volume) checkArrival(_ context.Context, key namespace.Key) (isDone bool) {
-	entry, exists := v.arrivals.get(key)
-	if exists && (v.now().Before(entry.graceDeadline.Add(-graceFetchTimeout)) || entry.wasOldServed && !v.config.IsStoreReachable()) {
+func (s *Selector) checkArrival(_ context.Context, key namespace.Key) (isDone bool) {
+	entry, exists := s.arrivals.get(key)
+	if exists && (s.now().Before(entry.graceDeadline.Add(-GraceFetchTimeout)) || entry.wasOldServed && !s.config.IsStoreReachable()) {
 		return false
 	}
-	v.announceHead(key)
+	s.announceHead(key)
 	return true
 }
 
 // announceHead tells clients that were given the old version to read the file again.
-func (v *Volume) announceHead(key namespace.Key) {
-	if !v.arrivals.remove(key) {
-		return
+func (s *Selector) announceHead(key namespace.Key) {
+	if s.arrivals.remove(key) {
+		s.config.Files.PublishModification(key)
 	}
-	v.publishEvent(func(view *replica.View) Event {
-		name := key.Name
-		if shown, _ := view.Lookup(key); shown.Version != nil {
-			name = shown.Version.Name
-		}
-		return Event{Kind: EventModified, Path: view.GetChildPath(key.DirectoryID, name), Node: v.findFile(key).getID()}
-	})
+}
+
+// RunArrivalChecks ends the graces until ctx ends.
+func (s *Selector) RunArrivalChecks(ctx context.Context) error {
+	return s.arrivals.timers.Run(ctx, s.checkArrival)
 }

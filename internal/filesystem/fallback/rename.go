@@ -1,4 +1,4 @@
-package vfs
+package fallback
 
 import (
 	"errors"
@@ -13,24 +13,24 @@ import (
 // This file makes the version served follow a file that another site has renamed.
 
 // carryNameState gives the name that another site has renamed a file to the use and the fallback of its source.
-func (v *Volume) carryNameState(source, destination namespace.Key, moved *record.Version) error {
+func (s *Selector) carryNameState(source, destination namespace.Key, moved *record.Version) error {
 	if namespace.IsTemporary(destination.Name) || savestep.IsBackupRename(source, destination) {
 		return nil
 	}
 	var carried *record.NameState
-	v.preloadNameState(source)
-	err := v.read(func(view *replica.View) (err error) {
+	s.config.States.PreloadState(source)
+	err := s.config.States.Read(func(view *replica.View) (err error) {
 		source.DirectoryID, destination.DirectoryID = view.ResolveDirectoryID(source.DirectoryID), view.ResolveDirectoryID(destination.DirectoryID)
-		carried, err = getNameState(view, source)
+		carried, err = s.config.States.GetState(view, source)
 		return err
 	})
-	v.config.Cache.KeepAdoptedManifest(carried.GetServed().GetContent())
+	s.config.Cache.KeepAdoptedManifest(carried.GetServed().GetContent())
 	if err != nil || carried.Served == nil || !merge.IsSameDocument(carried.Served.Metadata, moved.GetMetadata()) {
 		return err
 	}
-	return v.updateIn(destination.DirectoryID, func(t *transaction) error {
-		state, stateErr := getNameState(t.View, destination)
-		shown, err := t.Lookup(destination)
+	return s.config.States.Update(destination.DirectoryID, func(t Transaction) error {
+		state, stateErr := s.config.States.GetState(t.GetView(), destination)
+		shown, err := t.GetView().Lookup(destination)
 		isMovedFile := namespace.IsLive(shown.Version) && merge.IsSameDocument(shown.Version.Metadata, moved.GetMetadata())
 		if err = errors.Join(err, stateErr); err != nil || !isMovedFile {
 			return err
@@ -41,29 +41,29 @@ func (v *Volume) carryNameState(source, destination namespace.Key, moved *record
 		} else if state.Time >= carried.Time {
 			return nil
 		}
-		if v.isSubscribed(carried) || !v.isSubscribed(state) {
+		if s.isSubscribed(carried) || !s.isSubscribed(state) {
 			state.UnopenedCount = carried.UnopenedCount
 		}
 		state.Time = max(state.Time, carried.Time)
-		t.putRecord(makeLocalKey(nameTable, destination.DirectoryID, destination.Name), state)
-		t.onCommit(func() { v.prefetchRetries.Add(destination) })
+		t.PutState(destination, state)
+		t.OnCommit(func() { s.prefetchRetries.Add(destination) })
 		return nil
 	})
 }
 
 // carryToRenamedFile is carryNameState for the document of metadata, if a rename without an event has taken it from
 // source. movedTo may be nil.
-func (v *Volume) carryToRenamedFile(source namespace.Key, metadata *record.Metadata, movedTo *record.FileName) error {
+func (s *Selector) carryToRenamedFile(source namespace.Key, metadata *record.Metadata, movedTo *record.FileName) error {
 	var destination namespace.Key
 	var moved replica.Node
-	err := v.read(func(view *replica.View) (err error) {
+	err := s.config.States.Read(func(view *replica.View) (err error) {
 		destination, moved, err = view.FindRenamedFile(metadata, movedTo)
 		return err
 	})
 	if err != nil || !moved.IsLive() || moved.IsPending {
 		return err
 	}
-	return v.carryNameState(source, destination, moved.Version)
+	return s.carryNameState(source, destination, moved.Version)
 }
 
 // isBetterFallback reports whether carried, which the source of a rename served, should replace existing, which may be nil,

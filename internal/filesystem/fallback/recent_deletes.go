@@ -1,4 +1,4 @@
-package vfs
+package fallback
 
 import (
 	"maps"
@@ -21,17 +21,17 @@ func (d *recentDeletes) add(key namespace.Key, now time.Time) {
 	if d.arrivalTimes == nil {
 		d.arrivalTimes = map[namespace.Key]time.Time{}
 	}
-	if now.Sub(d.pruneTime) > maxRetryDelay {
+	if now.Sub(d.pruneTime) > MaxRetryDelay {
 		d.pruneTime = now
-		maps.DeleteFunc(d.arrivalTimes, func(_ namespace.Key, arrivalTime time.Time) bool { return now.Sub(arrivalTime) > maxRetryDelay })
+		maps.DeleteFunc(d.arrivalTimes, func(_ namespace.Key, arrivalTime time.Time) bool { return now.Sub(arrivalTime) > MaxRetryDelay })
 	}
 	d.arrivalTimes[key] = now
 }
 
-// contains reports whether a delete of key arrived at most maxRetryDelay before now.
+// contains reports whether a delete of key arrived at most MaxRetryDelay before now.
 func (d *recentDeletes) contains(key namespace.Key, now time.Time) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	arrivalTime, exists := d.arrivalTimes[key]
-	return exists && now.Sub(arrivalTime) <= maxRetryDelay
+	return exists && now.Sub(arrivalTime) <= MaxRetryDelay
 }

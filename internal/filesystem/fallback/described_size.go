@@ -1,4 +1,4 @@
-package vfs
+package fallback
 
 import (
 	"maps"
@@ -15,12 +15,6 @@ import (
 // describedSizeTimeout is three times as long as Windows caches a file's size.
 const describedSizeTimeout = 30 * time.Second
 
-// SizeRecorder is implemented by the handles of live files.
-type SizeRecorder interface {
-	// RecordSize replaces FileHandle.RecordQuery for a request that must not wait. It affects only the handle's device.
-	RecordSize(info *Info)
-}
-
 // describedSizes has the time at which each device was last given the size of a head with a fallback. Its zero value is empty.
 type describedSizes struct {
 	mu    sync.Mutex
@@ -33,23 +27,17 @@ type describedSize struct {
 	fallbackID uint64
 }
 
-func (h *fileHandle) RecordSize(info *Info) {
-	v := h.volume
-	if info.Fallback != nil || h.getStream() != "" {
-		return
-	}
-	_ = v.readNode(h.node, func(view *replica.View) error { // The next open reports an error.
-		key := h.node.getKey(view)
-		state, err := getNameState(view, key)
-		if err != nil || state.Served == nil || info.Size == namespace.DataSize(state.Served) {
-			return err
-		}
-		shown, err := view.Lookup(key)
-		if v.resolveFallback(state.Served, shown.Version) != nil {
-			v.arrivals.describedSizes.add(describedSize{key, h.client.GUID, state.Served.SaveId}, v.now())
-		}
+// RecordSize records that client has been given sizeBytes as the size of key, by a request that must not wait.
+func (s *Selector) RecordSize(view *replica.View, key namespace.Key, client Client, sizeBytes int64) error {
+	state, err := s.config.States.GetState(view, key)
+	if err != nil || state.Served == nil || sizeBytes == namespace.DataSize(state.Served) {
 		return err
-	})
+	}
+	shown, err := view.Lookup(key)
+	if s.resolveFallback(state.Served, shown.Version) != nil {
+		s.arrivals.describedSizes.add(describedSize{key, client.GUID, state.Served.SaveId}, s.now())
+	}
+	return err
 }
 
 func (d *describedSizes) add(size describedSize, now time.Time) {

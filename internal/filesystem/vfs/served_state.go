@@ -1,0 +1,90 @@
+package vfs
+
+import (
+	"context"
+
+	"sitefs/internal/filesystem/fallback"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+)
+
+// This file gives the fallback.Selector the states of names and the open files.
+
+func (v *Volume) newSelector() *fallback.Selector {
+	c := v.config
+	return fallback.New(v.lifetime, v.background, fallback.Config{
+		Runtime: c.Runtime, Replica: c.Replica, Cache: c.Cache, Pins: c.Pins, Logger: c.Logger,
+		States: nameStateStore{v}, Files: openFileTable{v}, RefreshInterval: refreshInterval,
+		IsStoreReachable: c.IsStoreReachable, IsLinkSilent: c.IsLinkSilent, IsIndexRebuilding: c.IsIndexRebuilding, MarkUsed: c.MarkUsed,
+	})
+}
+
+func (c Client) getDevice() fallback.Client { return fallback.Client{GUID: c.GUID, User: c.User} }
+
+// nameStateStore implements fallback.StateStore.
+type nameStateStore struct{ volume *Volume }
+
+func (s nameStateStore) Read(visit func(*replica.View) error) error { return s.volume.read(visit) }
+func (s nameStateStore) PreloadState(key namespace.Key)             { s.volume.preloadNameState(key) }
+func (s nameStateStore) Sync(ctx context.Context) error             { return s.volume.syncRecords(ctx) }
+
+func (nameStateStore) GetState(view *replica.View, key namespace.Key) (*record.NameState, error) {
+	return getNameState(view, key)
+}
+
+func (s nameStateStore) GetSharedState(view *replica.View, key namespace.Key) (*record.NameState, error) {
+	return getSharedRecord[record.NameState](s.volume, view, makeLocalKey(nameTable, key.DirectoryID, key.Name))
+}
+
+func (nameStateStore) ScanStates(view *replica.View, start namespace.Key, visit func(namespace.Key, *record.NameState) bool) error {
+	return view.ScanLocalRange(makeLocalKey(nameTable, start.DirectoryID, start.Name), []byte{nameTable + 1}, func(localKey, value []byte) bool {
+		state, _ := decodeRecord[record.NameState](localKey, value) // An open of the name reports the error.
+		return visit(parseNameKey(localKey), state)
+	})
+}
+
+func (s nameStateStore) Update(directoryID uint64, change func(fallback.Transaction) error) error {
+	return s.volume.updateIn(directoryID, func(t *transaction) error { return change(nameStateTransaction{t}) })
+}
+
+func (s nameStateStore) UpdateForRead(directoryID uint64, change func(fallback.Transaction) error) {
+	s.volume.updateRecordsIn(directoryID, func(t *transaction) error { return change(nameStateTransaction{t}) })
+}
+
+// nameStateTransaction implements fallback.Transaction.
+type nameStateTransaction struct{ *transaction }
+
+func (t nameStateTransaction) GetView() *replica.View { return t.View }
+
+func (t nameStateTransaction) PutState(key namespace.Key, state *record.NameState) {
+	t.putRecord(makeLocalKey(nameTable, key.DirectoryID, key.Name), state)
+}
+
+func (t nameStateTransaction) PutUsedState(key namespace.Key, state *record.NameState) {
+	t.putNameState(key, state)
+}
+
+func (t nameStateTransaction) KeepServedAtSplit(key namespace.Key, next *record.NameState) {
+	t.keepServedAtSplit(key, next)
+}
+
+// openFileTable implements fallback.OpenFiles.
+type openFileTable struct{ volume *Volume }
+
+func (f openFileTable) ReservesName(key namespace.Key) bool {
+	return f.volume.findFile(key).reservesName()
+}
+func (f openFileTable) MayFollowAppends(key namespace.Key) bool {
+	return f.volume.mayFollowAppends(key)
+}
+
+func (f openFileTable) PublishModification(key namespace.Key) {
+	f.volume.publishEvent(func(view *replica.View) Event {
+		name := key.Name
+		if shown, _ := view.Lookup(key); shown.Version != nil {
+			name = shown.Version.Name
+		}
+		return Event{Kind: EventModified, Path: view.GetChildPath(key.DirectoryID, name), Node: f.volume.findFile(key).getID()}
+	})
+}
