@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/replication/replica"
@@ -21,7 +22,7 @@ import (
 
 func (v *Volume) loadAliases() error {
 	return v.read(func(view *replica.View) error {
-		return scanRecords(view, []byte{aliasTable}, func(_ []byte, alias *record.DirectoryAlias) {
+		return localstate.Scan(view, []byte{localstate.AliasTable}, func(_ []byte, alias *record.DirectoryAlias) {
 			v.aliases[namespace.Key{DirectoryID: alias.ParentId, Name: alias.Name}] = alias
 		})
 	})
@@ -37,7 +38,7 @@ func (v *Volume) findAlias(view *replica.View, key namespace.Key) *record.Direct
 }
 
 func isAdmitted(alias *record.DirectoryAlias, client Client) bool {
-	return slices.ContainsFunc(alias.Clients, func(identity *record.ClientIdentity) bool { return matchesClient(identity, client) })
+	return slices.ContainsFunc(alias.Clients, func(identity *record.ClientIdentity) bool { return localstate.MatchesClient(identity, client) })
 }
 
 // followAlias makes result show the renamed directory if client is admitted or shouldAdmit is set.
@@ -92,7 +93,7 @@ func (v *Volume) restrictOldPath(view *replica.View, client Client, target *loca
 func hasUsedOldPath(view *replica.View, client Client, target *location) (hasUsed bool, err error) {
 	suffix := append([]byte("\x00"+client.User+"\x00"), client.GUID[:]...)
 	mayMatch := func(localKey, _ []byte) bool { return !hasUsed && bytes.HasSuffix(localKey, suffix) }
-	err = scanRecordsIf(view, makeLocalKey(loadTable, target.key.DirectoryID), mayMatch, func(_ []byte, loaded *record.LoadRecord) {
+	err = localstate.ScanIf(view, localstate.MakeKey(localstate.LoadTable, target.key.DirectoryID), mayMatch, func(_ []byte, loaded *record.LoadRecord) {
 		hasUsed = loaded.Time <= target.alias.RenameTime
 	})
 	return hasUsed, err
@@ -101,11 +102,11 @@ func hasUsedOldPath(view *replica.View, client Client, target *location) (hasUse
 // mayRemoveForSave reports whether the client's delete or rename of a live file can be a step of a save.
 func (v *Volume) mayRemoveForSave(view *replica.View, client Client, file child) (bool, error) {
 	_, hasTemporary := v.findTemporaryFile(client, file.key.DirectoryID)
-	if hasTemporary || namespace.IsEphemeral(file.key.Name) || namespace.IsTemporary(file.key.Name) && isWrittenBy(file.shown.Version, client) {
+	if hasTemporary || namespace.IsEphemeral(file.key.Name) || namespace.IsTemporary(file.key.Name) && localstate.IsWrittenBy(file.shown.Version, client) {
 		return true, nil
 	}
 	for _, key := range [...]namespace.Key{file.key, savestep.GetRenameSource(file.key.DirectoryID, file.shown.Version)} {
-		if found, err := v.findRecord(view, key, client, &snapshot{version: file.shown.Version}); err != nil || found.state != conflict.RecordNone {
+		if found, err := v.findRecord(view, key, client, &localstate.Snapshot{Version: file.shown.Version}); err != nil || found.state != conflict.RecordNone {
 			return err == nil, err
 		}
 	}
@@ -161,14 +162,14 @@ func (v *Volume) keepRemovedAncestors(directoryID uint64) error {
 
 func (t *transaction) putAlias(alias *record.DirectoryAlias) {
 	alias.Time = t.volume.now().UnixNano()
-	t.putRecord(makeLocalKey(aliasTable, alias.ParentId, alias.Name), alias)
+	t.PutRecord(localstate.MakeKey(localstate.AliasTable, alias.ParentId, alias.Name), alias)
 	t.onCommit(func() { t.volume.aliases[namespace.Key{DirectoryID: alias.ParentId, Name: alias.Name}] = alias })
 }
 
 // removeAlias ends the alias at key, if there is one, because the name is reused.
 func (t *transaction) removeAlias(key namespace.Key) {
 	if t.volume.aliases[key] != nil {
-		t.PutLocal(makeLocalKey(aliasTable, key.DirectoryID, key.Name), nil)
+		t.PutLocal(localstate.MakeKey(localstate.AliasTable, key.DirectoryID, key.Name), nil)
 		t.onCommit(func() { delete(t.volume.aliases, key) })
 	}
 }
@@ -177,7 +178,7 @@ func (t *transaction) admitClient(client Client, keys []namespace.Key) {
 	for _, key := range keys {
 		if alias := t.volume.aliases[key]; alias != nil && !isAdmitted(alias, client) {
 			alias = proto.CloneOf(alias)
-			alias.Clients = append(alias.Clients, encodeClient(client))
+			alias.Clients = append(alias.Clients, localstate.EncodeClient(client))
 			t.putAlias(alias)
 		}
 	}
@@ -198,10 +199,10 @@ func (t *transaction) addAlias(oldDirectory *record.Directory, openFiles []*node
 		file.mu.Lock()
 		for _, handle := range file.handles {
 			if !isAdmitted(alias, handle.client) {
-				alias.Clients = append(alias.Clients, encodeClient(handle.client))
+				alias.Clients = append(alias.Clients, localstate.EncodeClient(handle.client))
 			}
 			if fileCounts[handle.client]++; fileCounts[handle.client] <= maxAliasOpenFileCount {
-				alias.OpenFiles = append(alias.OpenFiles, &record.AliasOpenFile{Client: encodeClient(handle.client), DirectoryId: file.key.DirectoryID, Name: file.key.Name})
+				alias.OpenFiles = append(alias.OpenFiles, &record.AliasOpenFile{Client: localstate.EncodeClient(handle.client), DirectoryId: file.key.DirectoryID, Name: file.key.Name})
 			}
 		}
 		file.mu.Unlock()
@@ -219,7 +220,7 @@ func (t *transaction) addAlias(oldDirectory *record.Directory, openFiles []*node
 }
 
 func (v *Volume) expireAliases() error {
-	return v.removeAliasesIf(func(alias *record.DirectoryAlias) bool { return v.isExpired(alias.Time) })
+	return v.removeAliasesIf(func(alias *record.DirectoryAlias) bool { return v.localState.IsExpired(alias.Time) })
 }
 
 // removeAliasesIf ends the aliases that isEnded accepts, and those whose names are in use.

@@ -113,7 +113,7 @@ func (h *fileHandle) mayCopyOpenFile(size int64) bool {
 		defer file.mu.Unlock()
 		return file != h.node && slices.ContainsFunc(file.handles, func(other *fileHandle) bool {
 			source := other.getSnapshot()
-			return source != nil && other.client.isSameDevice(h.client) && namespace.DataSize(source.version) >= size
+			return source != nil && other.client.IsSameDevice(h.client) && namespace.DataSize(source.Version) >= size
 		})
 	})
 }

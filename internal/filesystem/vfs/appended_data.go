@@ -32,7 +32,7 @@ type appendedData struct {
 
 // getPinnedData returns the version whose bytes a pinned handle reads. It needs node.mu.
 func (h *fileHandle) getPinnedData() *record.Version {
-	return cmp.Or(h.appended.version, h.pinned.version)
+	return cmp.Or(h.appended.version, h.pinned.Version)
 }
 
 // getRecordedData returns the version that h would read after a restart, or nil unless it is pinned. It needs node.mu.
@@ -140,7 +140,7 @@ func (h *fileHandle) findLongerVersion() (previous, next *record.Version, baseID
 		}
 		baseID = current.SaveId
 		if dirty := v.findCurrentBranch(file, "", current, false); dirty != nil && dirty.flushed != nil {
-			current, baseID = dirty.flushed.Version, dirty.base.version.GetSaveId()
+			current, baseID = dirty.flushed.Version, dirty.base.Version.GetSaveId()
 		}
 		own := h.getPinnedData()
 		isSameFile := merge.IsSameDocument(own.Metadata, current.Metadata) && bytes.Equal(own.Metadata.GetSecurityDescriptor(), current.Metadata.GetSecurityDescriptor())

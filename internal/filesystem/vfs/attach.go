@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"sitefs/internal/filesystem/fallback"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -49,7 +50,7 @@ func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 	}
 	h.preloadRecords()
 	s := &selection{options: options, mayStayPinned: mayStayPinned}
-	s.Open = fallback.Open{Client: h.client.getDevice(), IsNamedStream: h.getStream() != "", Truncates: options.Truncate, MayFetch: !options.Truncate}
+	s.Open = fallback.Open{Client: getDevice(h.client), IsNamedStream: h.getStream() != "", Truncates: options.Truncate, MayFetch: !options.Truncate}
 	if err := h.attachAfterOverwriteStart(ctx, s); err != nil {
 		return err
 	}
@@ -99,7 +100,7 @@ func (h *fileHandle) attach(s *selection) error {
 		if err != nil {
 			return err
 		}
-		state, err := getSharedRecord[record.NameState](v, view, makeLocalKey(nameTable, s.Key.DirectoryID, s.Key.Name))
+		state, err := localstate.GetShared[record.NameState](v.localState, view, localstate.MakeKey(localstate.NameTable, s.Key.DirectoryID, s.Key.Name))
 		if err != nil {
 			return err
 		} else if state == nil {
@@ -136,13 +137,13 @@ func (h *fileHandle) recordLoadedHead(view *replica.View, key namespace.Key) err
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	s := h.session
-	if s == nil || h.branch.isNew || s.handleCount > 1 || s.evidence.firstBase != h.branch.base.version {
+	if s == nil || h.branch.isNew || s.handleCount > 1 || s.evidence.firstBase != h.branch.base.Version {
 		return nil
 	}
 	if !h.isDataStream() {
 		return s.recordLoadedStream(view)
 	}
-	found, err := h.volume.findOwnRecord(view, key, h.client, h.branch.base.version)
+	found, err := h.volume.findOwnRecord(view, key, h.client, h.branch.base.Version)
 	if s.evidence.hasLoadedFirstBase = found.state.HasVersion(); s.evidence.hasLoadedFirstBase {
 		s.stream.queueEffects(s.state.Load(s.stream.state.GetHeadRevision()))
 	}
@@ -186,7 +187,7 @@ func (h *fileHandle) attachLocked(s *selection, state *record.NameState, shown r
 		case needsSession:
 			h.joinBranch(h.volume.newBranch(h.node, chosen))
 		default:
-			h.volume.config.Cache.Retain(chosen.version.Content)
+			h.volume.config.Cache.Retain(chosen.Version.Content)
 			h.pinned = chosen
 		}
 		if h.branch != nil {
@@ -200,7 +201,7 @@ func (h *fileHandle) attachLocked(s *selection, state *record.NameState, shown r
 
 // chooseSource returns a branch to join or a version to start from. It returns neither if the
 // head must be fetched first.
-func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown replica.Node, needsSession bool) (*branch, *snapshot, error) {
+func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown replica.Node, needsSession bool) (*branch, *localstate.Snapshot, error) {
 	file, reader := h.node, h
 	if replaced, _ := s.options.Replaces.(*fileHandle); replaced != nil && !replaced.isClosed {
 		switch {
@@ -226,21 +227,21 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 			return b, nil, nil
 		}
 	}
-	isOwnLineage := func(other *snapshot) bool {
+	isOwnLineage := func(other *localstate.Snapshot) bool {
 		// A delete on an older version would lose the merge with this site's later write.
-		isRemovable := s.isForRemoval && (other.isLocalSave() || !reader.reads.hasStarted)
-		return pinned == nil || isRemovable || reader.mayMoveTo(other.version)
+		isRemovable := s.isForRemoval && (other.IsLocalSave() || !reader.reads.hasStarted)
+		return pinned == nil || isRemovable || reader.mayMoveTo(other.Version)
 	}
-	var chosen *snapshot
+	var chosen *localstate.Snapshot
 	dirty := h.volume.findClientBranch(file, h.client, h.stream, shown.Version, needsSession)
 	readsWrites := needsSession || dirty != nil && (dirty.isBeingCreated(h.stream) || h.mayFollowCreator(dirty))
 	switch {
 	case dirty != nil && !readsWrites && dirty.flushed != nil:
-		h.joinedSaveID = dirty.base.version.GetSaveId()
-		return nil, &snapshot{version: dirty.flushed.Version}, nil
+		h.joinedSaveID = dirty.base.Version.GetSaveId()
+		return nil, &localstate.Snapshot{Version: dirty.flushed.Version}, nil
 	case dirty != nil && (readsWrites || file.isDetached) && isOwnLineage(dirty.base):
 		if !dirty.hasChangedStream(h.stream) {
-			dirty = cmp.Or(h.findSharedBranch(dirty.base.version), dirty)
+			dirty = cmp.Or(h.findSharedBranch(dirty.base.Version), dirty)
 		}
 		return dirty, nil, nil
 	case namespace.IsLive(shown.Version):
@@ -254,16 +255,16 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 		chosen, s.Served = pinned, nil
 	}
 	if needsSession {
-		if shared := h.findSharedBranch(chosen.version); shared != nil {
+		if shared := h.findSharedBranch(chosen.Version); shared != nil {
 			return shared, nil, nil
 		}
 	}
 	for _, b := range file.branches {
-		if needsSession && !b.isNew && b.base.version.SaveId == chosen.version.SaveId {
+		if needsSession && !b.isNew && b.base.Version.SaveId == chosen.Version.SaveId {
 			return b, nil, nil
 		}
 	}
-	h.joinedSaveID = chosen.version.SaveId
+	h.joinedSaveID = chosen.Version.SaveId
 	return nil, chosen, nil
 }
 
@@ -274,7 +275,7 @@ func (v *Volume) findClientBranch(file *node, client Client, stream string, show
 		if b.isNew || !namespace.IsLive(shown) || b.findDeviceSession(stream, client).isDirty() {
 			return false
 		}
-		base := b.base.version
+		base := b.base.Version
 		if stream == "" {
 			return !v.haveSameData(base, shown)
 		}
@@ -298,7 +299,7 @@ func (b *branch) hasChangedStream(name string) bool {
 	if name == "" {
 		return b.hasVisibleData() || b.hasWriter(name)
 	}
-	return b.isNew || b.hasWriter(name) || !haveSameStream(b.getCommitted().Streams, b.base.version.Streams, name)
+	return b.isNew || b.hasWriter(name) || !haveSameStream(b.getCommitted().Streams, b.base.Version.Streams, name)
 }
 
 // findCurrentBranch returns the dirty branch of file that stands for a stream in place of shown, or nil. The
@@ -315,7 +316,7 @@ func (v *Volume) findCurrentBranch(file *node, stream string, shown *record.Vers
 			return b
 		}
 	}
-	if namespace.IsLive(shown) && !v.haveSameData(dirty.base.version, shown) {
+	if namespace.IsLive(shown) && !v.haveSameData(dirty.base.Version, shown) {
 		return nil
 	}
 	return dirty
@@ -328,7 +329,7 @@ func (n *node) findCurrentStreamBranch(stream string, shown *record.Version) (un
 		case !b.isDirty():
 		case !namespace.IsLive(shown) || b.hasChangedStream(stream):
 			return b
-		case unchanged == nil && haveSameStream(b.base.version.Streams, shown.Streams, stream):
+		case unchanged == nil && haveSameStream(b.base.Version.Streams, shown.Streams, stream):
 			unchanged = b
 		}
 	}
@@ -342,7 +343,7 @@ func (h *fileHandle) findSharedBranch(version *record.Version) *branch {
 		if b.isNew || b.findStream(h.stream) == nil {
 			continue
 		}
-		base := b.base.version
+		base := b.base.Version
 		if h.isDataStream() && h.volume.haveSameData(base, version) || !h.isDataStream() && haveSameStream(base.Streams, version.Streams, h.stream) {
 			return b
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
@@ -23,7 +24,7 @@ type branch struct {
 
 	// base is the version that the branch started from or last made. Its version is nil, or the
 	// deleted predecessor, if isNew is set; otherwise the branch retains its content.
-	base  *snapshot
+	base  *localstate.Snapshot
 	isNew bool
 	// metadata supplies the content times of the last flush. The rest comes from the shown version, if there is one,
 	// so that a concurrent change of attributes or access rights survives the save.
@@ -63,21 +64,21 @@ type branch struct {
 }
 
 // newBranch takes over one reference to file. The caller holds file.mu.
-func (v *Volume) newBranch(file *node, base *snapshot) *branch {
-	b := &branch{volume: v, node: file, base: base, metadata: cloneMetadata(base.version.Metadata)}
-	v.config.Cache.Retain(base.version.Content)
+func (v *Volume) newBranch(file *node, base *localstate.Snapshot) *branch {
+	b := &branch{volume: v, node: file, base: base, metadata: cloneMetadata(base.Version.Metadata)}
+	v.config.Cache.Retain(base.Version.Content)
 	file.branches = append(file.branches, b)
 	return b
 }
 
 // setBase makes the branch derive from a live version. The caller holds node.mu.
-func (b *branch) setBase(base *snapshot) {
+func (b *branch) setBase(base *localstate.Snapshot) {
 	for _, h := range b.node.handles {
-		h.followNewBase(b, base.version)
+		h.followNewBase(b, base.Version)
 	}
-	b.volume.config.Cache.Retain(base.version.Content)
+	b.volume.config.Cache.Retain(base.Version.Content)
 	if !b.isNew {
-		b.volume.config.Cache.Release(b.base.version.Content)
+		b.volume.config.Cache.Release(b.base.Version.Content)
 	}
 	b.base, b.isNew = base, false
 }
@@ -94,7 +95,7 @@ func (b *branch) release() {
 			stream.close()
 		}
 		if !b.isNew {
-			b.volume.config.Cache.Release(b.base.version.Content)
+			b.volume.config.Cache.Release(b.base.Version.Content)
 		}
 	}
 	file.mu.Unlock()
@@ -118,7 +119,7 @@ func (b *branch) getCommitted() *record.Version {
 	case b.isNew:
 		return &record.Version{Metadata: b.metadata}
 	}
-	return b.base.version
+	return b.base.Version
 }
 
 // isBeingCreated reports whether the named stream exists only in the sessions that have written it. Everybody reads those.
@@ -145,24 +146,24 @@ func (b *branch) querySize(name string, client Client) (int64, *session) {
 // describe returns the file as client sees it. Without a session it reads no unflushed writes, so it gets neither
 // their size nor their times.
 func (b *branch) describe(shown *record.Version, client Client) Info {
-	if b.unreadEmptying != nil && b.flushed != nil && !b.flushedBy.client.isSameDevice(client) {
+	if b.unreadEmptying != nil && b.flushed != nil && !b.flushedBy.client.IsSameDevice(client) {
 		b.unreadEmptying = nil
 	}
 	name, metadata := b.node.name, b.metadata
-	if !b.isNew && namespace.IsLive(shown) && merge.IsSameDocument(shown.Metadata, b.base.version.Metadata) {
+	if !b.isNew && namespace.IsLive(shown) && merge.IsSameDocument(shown.Metadata, b.base.Version.Metadata) {
 		if name, metadata = shown.Name, shown.Metadata; b.flushed != nil {
-			metadata = merge.KeepBranchAccess(metadata, b.base.version.Metadata)
+			metadata = merge.KeepBranchAccess(metadata, b.base.Version.Metadata)
 		}
 	}
 	info, times := describeMetadata(name, metadata), metadata
-	if b.flushed != nil || shown.GetSaveId() != b.base.version.GetSaveId() {
+	if b.flushed != nil || shown.GetSaveId() != b.base.Version.GetSaveId() {
 		times = b.metadata
 	}
 	size, reader := b.querySize("", client)
 	info.Size, info.Streams = size, b.describeStreams(client)
 	var writer *session
 	for _, s := range b.listDirtySessions() {
-		isVisible := reader != nil || s.client.isSameDevice(client)
+		isVisible := reader != nil || s.client.IsSameDevice(client)
 		if isVisible && (writer == nil || s.times.ChangeTime > writer.times.ChangeTime) {
 			writer, times = s, s.times
 		}

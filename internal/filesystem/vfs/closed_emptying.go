@@ -67,15 +67,15 @@ func (h *fileHandle) hasOnlyEmptied() bool {
 	s, b := h.session, h.branch
 	isAlone := len(h.node.handles) == 0 && len(h.node.branches) == 1 && b.flushed == nil
 	isEmptied := s.isOverwriter() && s.state.GetContentSize() == 0 && !s.evidence.wasTruncated && s.unfinished.base == nil && h.lostWriteErr == nil
-	return isAlone && isEmptied && !b.isNew && isRestorable(h.openedKey, namespace.DataSize(b.base.version))
+	return isAlone && isEmptied && !b.isNew && isRestorable(h.openedKey, namespace.DataSize(b.base.Version))
 }
 
 // continueEmptying precedes an overwrite through h. If the draft is its device's emptying of the file, the loss of h reports
 // the version before that. It needs both locks of the node.
 func (h *fileHandle) continueEmptying() {
 	s, b := h.session, h.branch
-	isOwnEmptying := b.flushedOverwriter != nil && b.flushedOverwriter.isSameDevice(h.client) && namespace.DataSize(b.flushed.GetVersion()) == 0
-	if isOwnEmptying && b.flushedBy.isClosed && s.unfinished.base == nil && !b.isNew && isRestorable(h.openedKey, namespace.DataSize(b.base.version)) {
-		s.unfinished = unfinishedSave{writer: h, base: b.base.version, isOverwrite: true}
+	isOwnEmptying := b.flushedOverwriter != nil && b.flushedOverwriter.IsSameDevice(h.client) && namespace.DataSize(b.flushed.GetVersion()) == 0
+	if isOwnEmptying && b.flushedBy.isClosed && s.unfinished.base == nil && !b.isNew && isRestorable(h.openedKey, namespace.DataSize(b.base.Version)) {
+		s.unfinished = unfinishedSave{writer: h, base: b.base.Version, isOverwrite: true}
 	}
 }

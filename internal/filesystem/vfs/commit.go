@@ -142,7 +142,7 @@ func (h *fileHandle) publishReplacedDraft(ctx context.Context, areWritesHidden b
 func (h *fileHandle) saveBeforeRename(ctx context.Context, b *branch) error {
 	h.node.mu.Lock()
 	isHidden := slices.ContainsFunc(h.node.exclusions, func(e *exclusion) bool { return e.hides(b) && e.holder.client != h.client })
-	sessions := slices.DeleteFunc(b.listDirtySessions(), func(s *session) bool { return !s.client.isSameDevice(h.client) && !b.isBeingCreated("") })
+	sessions := slices.DeleteFunc(b.listDirtySessions(), func(s *session) bool { return !s.client.IsSameDevice(h.client) && !b.isBeingCreated("") })
 	h.node.mu.Unlock()
 	if isHidden && !b.isNew {
 		return nil

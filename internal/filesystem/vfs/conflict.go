@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -14,7 +15,7 @@ import (
 
 // overwrite carries out the decision on the save, calls write, and records its result. Before write, it may give save.incoming other
 // content and another save ID. It returns the next base of the save's handle.
-func (t *transaction) overwrite(save overwrite, write func() (*record.Version, error)) (*snapshot, error) {
+func (t *transaction) overwrite(save overwrite, write func() (*record.Version, error)) (*localstate.Snapshot, error) {
 	v := t.volume
 	check, err := t.checkSave(save)
 	if err == nil {
@@ -58,7 +59,7 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	version, err := write()
 	t.onCommit(func() { v.counters.saves.Add(1) })
 	if err != nil || t.IsDisposable(save.key, version) {
-		return &snapshot{version: version}, err
+		return &localstate.Snapshot{Version: version}, err
 	}
 	var visitID int64
 	if !t.isRecovery { // On an old copy of the disk, the save may have been continued already.
@@ -84,21 +85,21 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	if check.replaced != nil && check.Verdict != conflict.VerdictDiverged {
 		t.scheduleReview(&check, version.SaveId)
 	}
-	saved := &snapshot{version: version, localSaveTime: v.now().UnixNano()}
-	state := &record.NameState{LocalSaveId: version.SaveId, LocalSaveTime: saved.localSaveTime, Served: version}
+	saved := &localstate.Snapshot{Version: version, LocalSaveTime: v.now().UnixNano()}
+	state := &record.NameState{LocalSaveId: version.SaveId, LocalSaveTime: saved.LocalSaveTime, Served: version}
 	if state.ReplacedRemote, err = t.findReplacedRemote(save.key, save.shown.Version); err != nil {
 		return nil, err
 	}
 	if err := t.inheritArrival(&check, state); err != nil {
 		return nil, err
 	}
-	t.putNameState(save.key, state)
+	t.PutNameState(save.key, state)
 	if !namespace.IsTemporary(save.key.Name) {
 		t.savedKeys = append(t.savedKeys, save.key)
 	}
 	t.onCommit(func() { v.config.Pins.RecordChange(save.key) })
 	if check.rebased != nil {
-		saved = &snapshot{version: drafted} // The name has other data than the branch, as after a remote save.
+		saved = &localstate.Snapshot{Version: drafted} // The name has other data than the branch, as after a remote save.
 	}
 	return saved, t.recordSave(&check, version, visitID)
 }
@@ -109,13 +110,13 @@ func (t *transaction) inheritArrival(save *saveCheck, next *record.NameState) er
 	if save.draft.GetIsDataModified() {
 		return nil
 	}
-	state, err := getNameState(t.View, cmp.Or(save.sourceKey, save.key))
+	state, err := localstate.GetNameState(t.View, cmp.Or(save.sourceKey, save.key))
 	// The fallback may be an earlier file of the source name. checkFallback applies its own access rights.
 	if state.GetServed() != nil && !t.volume.config.Cache.IsCached(next.Served.Content) {
 		next.Served, next.PartialReaders, next.PartialReadFallbackId = state.Served, state.PartialReaders, state.PartialReadFallbackId
 	}
 	isJudgedRemoval := save.source != nil && namespace.IsDeletedName(save.key.Name)
-	if cmp.Or(save.source, t.volume.newSnapshot(state, save.shown)).isRecentArrival && !isJudgedRemoval {
+	if cmp.Or(save.source, t.volume.localState.NewSnapshot(state, save.shown)).IsRecentArrival && !isJudgedRemoval {
 		next.RecentSaveId = next.LocalSaveId
 		next.RecentUntil = next.LocalSaveTime + int64(replica.ArrivalWindow)
 	}
@@ -205,10 +206,10 @@ func (t *transaction) recordDeferredVerdict(check *saveCheck) error {
 	if err != nil || !exists {
 		return err
 	}
-	own, err := getRecord[record.LoadRecord](t.View, makeLoadKey(key, check.client))
+	own, err := localstate.Get[record.LoadRecord](t.View, localstate.MakeLoadKey(key, check.client))
 	if own != nil {
 		own.DeferredVerdict = uint32(check.Deferred)
-		t.putRecord(makeLoadKey(key, check.client), own)
+		t.PutRecord(localstate.MakeLoadKey(key, check.client), own)
 	}
 	return err
 }
@@ -355,7 +356,7 @@ func (t *transaction) preserveArrival(key namespace.Key, shown replica.Node, for
 	if namespace.IsDisposable(key.Name, shown.Version) {
 		return nil
 	}
-	state, err := getNameState(t.View, key)
+	state, err := localstate.GetNameState(t.View, key)
 	if err != nil {
 		return err
 	}
@@ -367,7 +368,7 @@ func (t *transaction) preserveArrival(key namespace.Key, shown replica.Node, for
 		state.Served, isChanged = nil, isChanged || state.Served != nil
 	}
 	if isChanged {
-		t.putNameState(key, state)
+		t.PutNameState(key, state)
 	}
 	return nil
 }

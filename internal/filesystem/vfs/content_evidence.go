@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -149,9 +150,9 @@ func (v *Volume) selectLoadedCopies(view *replica.View, key namespace.Key, clien
 	}
 	copyName := namespace.ConflictName(key.Name, "", 1)
 	namePrefix := copyName[:strings.LastIndex(copyName, namespace.ConflictMarker)+len(namespace.ConflictMarker)]
-	deviceSuffix := makeDeviceSuffix(client)
+	deviceSuffix := localstate.MakeDeviceSuffix(client)
 	isOwn := func(localKey, _ []byte) bool { return bytes.HasSuffix(localKey, deviceSuffix) }
-	return scanRecordsIf(view, append(makeLocalKey(loadTable, key.DirectoryID), namePrefix...), isOwn, func(_ []byte, loaded *record.LoadRecord) {
+	return localstate.ScanIf(view, append(localstate.MakeKey(localstate.LoadTable, key.DirectoryID), namePrefix...), isOwn, func(_ []byte, loaded *record.LoadRecord) {
 		if data := getLoadedData(loaded); data.size == request.saved.size && !loaded.IsPossibleLoad {
 			copies = append(copies, data)
 		}

@@ -69,7 +69,7 @@ func (h *fileHandle) retainUnmodifiedContent() (*record.Content, segment, error)
 	if err := h.checkReadable(); err != nil || h.branch != nil && (h.branch.isDirty() || h.branch.isNew || len(h.session.stream.copyLineIDs) > 0) {
 		return nil, segment{}, err
 	}
-	version := h.getSnapshot().version
+	version := h.getSnapshot().Version
 	if h.branch == nil {
 		version = h.getPinnedData()
 	}

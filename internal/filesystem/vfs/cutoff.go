@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
@@ -81,7 +82,7 @@ func (v *Volume) SalvageCutOffSave(ctx context.Context, id uint64) error {
 }
 
 func (t *transaction) addCutOffSave(draft *record.Draft, user, detail string) {
-	t.putRecord(makeLocalKey(cutOffTable, draft.Id), draft)
+	t.PutRecord(localstate.MakeKey(localstate.CutOffTable, draft.Id), draft)
 	t.reportCutOffSave(draft, user, detail)
 	t.onCommit(func() {
 		t.volume.archiveCutOffSave(draft)
@@ -90,27 +91,27 @@ func (t *transaction) addCutOffSave(draft *record.Draft, user, detail string) {
 }
 
 func (v *Volume) retainCutOffSaves() error {
-	drafts, err := v.listDrafts(cutOffTable)
+	drafts, err := v.listDrafts(localstate.CutOffTable)
 	for _, draft := range drafts {
 		v.archiveCutOffSave(draft)
 	}
 	return err
 }
 
-// archiveCutOffSave retains the content of a record of cutOffTable, and has it moved to the store.
+// archiveCutOffSave retains the content of a record of CutOffTable, and has it moved to the store.
 func (v *Volume) archiveCutOffSave(draft *record.Draft) {
 	v.config.Cache.Retain(draft.Version.Content)
 	v.recovery.cutOffOverwrites.addDraft(draft)
-	key := makeLocalKey(cutOffTable, draft.Id)
+	key := localstate.MakeKey(localstate.CutOffTable, draft.Id)
 	v.config.Drafts.Archive(draft, func(stored *record.Content) error {
 		return v.update(func(t *transaction) error {
-			current, err := getRecord[record.Draft](t.View, key)
+			current, err := localstate.Get[record.Draft](t.View, key)
 			if current == nil {
 				return err
 			}
 			local := current.Version.Content
 			current.Version.Content = stored
-			t.putRecord(key, current)
+			t.PutRecord(key, current)
 			t.onCommit(func() {
 				v.config.Cache.Retain(stored)
 				v.config.Cache.Release(local)
@@ -122,7 +123,7 @@ func (v *Volume) archiveCutOffSave(draft *record.Draft) {
 
 // ListCutOffSaves returns this gateway's cut-off saves, oldest first.
 func (v *Volume) ListCutOffSaves() (saves []CutOffSave, err error) {
-	drafts, err := v.listDrafts(cutOffTable)
+	drafts, err := v.listDrafts(localstate.CutOffTable)
 	if err != nil {
 		return nil, err
 	}
@@ -212,7 +213,7 @@ func (v *Volume) DiscardCutOffSave(ctx context.Context, id uint64) error {
 }
 
 func getCutOffSave(view *replica.View, id uint64) (*record.Draft, error) {
-	draft, err := getRecord[record.Draft](view, makeLocalKey(cutOffTable, id))
+	draft, err := localstate.Get[record.Draft](view, localstate.MakeKey(localstate.CutOffTable, id))
 	if err == nil && draft == nil {
 		err = fmt.Errorf("cut-off save %016x: %w", id, ErrNotFound)
 	}
@@ -224,7 +225,7 @@ func (t *transaction) takeCutOffSave(id uint64) (*record.Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.removeDraftRecord(cutOffTable, draft)
+	t.removeDraftRecord(localstate.CutOffTable, draft)
 	key := getCutOffOverwriteKey(draft) // The caller may change draft.
 	t.onCommit(func() { t.volume.recovery.cutOffOverwrites.removeDraft(key, id) })
 	return draft, nil

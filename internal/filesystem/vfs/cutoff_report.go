@@ -3,6 +3,7 @@ package vfs
 import (
 	"math"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/storage/record"
 )
@@ -17,7 +18,7 @@ func (t *transaction) reportCutOffSave(draft *record.Draft, user, detail string)
 // RepeatLostReports reports each cut-off save again that has no report among stored, and no pending one. A restored backup
 // lacks the later reports.
 func (v *Volume) RepeatLostReports(stored []*record.Report) error {
-	drafts, err := v.listDrafts(cutOffTable)
+	drafts, err := v.listDrafts(localstate.CutOffTable)
 	if err != nil || len(drafts) == 0 {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/record"
@@ -27,7 +28,7 @@ func encodeCutOffPartHeader(id uint64, offset int64) []byte {
 func (v *Volume) ExportCutOffSave(ctx context.Context, id uint64, sendHeader func([]byte) (isKnown bool, err error), sendContent func([]byte) error) error {
 	var draft *record.Draft
 	err := v.read(func(view *replica.View) (err error) {
-		draft, err = getRecord[record.Draft](view, makeLocalKey(cutOffTable, id))
+		draft, err = localstate.Get[record.Draft](view, localstate.MakeKey(localstate.CutOffTable, id))
 		return err
 	})
 	if draft == nil {
@@ -71,7 +72,7 @@ func (i *CutOffImporter) BeginSave(header []byte) (isKnown bool, err error) {
 		return false, err
 	}
 	err = i.volume.read(func(view *replica.View) error {
-		value, err := view.GetLocal(makeLocalKey(cutOffTable, i.draft.Id))
+		value, err := view.GetLocal(localstate.MakeKey(localstate.CutOffTable, i.draft.Id))
 		isKnown = value != nil
 		return err
 	})
@@ -101,7 +102,7 @@ func (i *CutOffImporter) AddContent(ctx context.Context, part []byte) error {
 	defer v.config.Cache.Release(content)
 	draft.Version.Content = content
 	return v.updateDurably(ctx, func(t *transaction) error {
-		t.putRecord(makeLocalKey(cutOffTable, draft.Id), draft)
+		t.PutRecord(localstate.MakeKey(localstate.CutOffTable, draft.Id), draft)
 		t.onCommit(func() { v.archiveCutOffSave(draft) })
 		return nil
 	})

@@ -41,7 +41,7 @@ func (b *branch) getOverwriteStage(client Client) overwriteStage {
 	switch {
 	case b.findDeviceSession("", client).isOverwriter():
 		return overwriteUnflushed
-	case b.flushedOverwriter != nil && b.flushedOverwriter.isSameDevice(client):
+	case b.flushedOverwriter != nil && b.flushedOverwriter.IsSameDevice(client):
 		return overwriteFlushed
 	}
 	return overwriteNone
@@ -57,7 +57,7 @@ func (d deferredMetadata) isEmpty() bool {
 // getDeferredMetadata needs either lock of the node.
 func (b *branch) getDeferredMetadata(client Client) deferredMetadata {
 	for _, deferred := range b.deferredMetadata {
-		if deferred.client.isSameDevice(client) {
+		if deferred.client.IsSameDevice(client) {
 			return deferred
 		}
 	}
@@ -66,7 +66,7 @@ func (b *branch) getDeferredMetadata(client Client) deferredMetadata {
 
 // setDeferredMetadata needs both locks of the node.
 func (b *branch) setDeferredMetadata(deferred deferredMetadata) {
-	b.deferredMetadata = slices.DeleteFunc(b.deferredMetadata, func(other deferredMetadata) bool { return other.client.isSameDevice(deferred.client) })
+	b.deferredMetadata = slices.DeleteFunc(b.deferredMetadata, func(other deferredMetadata) bool { return other.client.IsSameDevice(deferred.client) })
 	if !deferred.isEmpty() {
 		b.deferredMetadata = append(b.deferredMetadata, deferred)
 	}
@@ -76,7 +76,7 @@ func (b *branch) setDeferredMetadata(deferred deferredMetadata) {
 // stays. It needs both locks of the node.
 func (b *branch) discardDeferredMetadata(client Client) {
 	deferred := b.getDeferredMetadata(client)
-	if deferred.change = (MetadataChange{}); b.flushedOverwriter != nil && b.flushedOverwriter.isSameDevice(client) {
+	if deferred.change = (MetadataChange{}); b.flushedOverwriter != nil && b.flushedOverwriter.IsSameDevice(client) {
 		deferred.change.SecurityDescriptor = deferred.draftDescriptor
 	}
 	b.setDeferredMetadata(deferred)
@@ -113,7 +113,7 @@ func (d deferredMetadata) applyTo(info *Info, current *record.Metadata) {
 func (d deferredMetadata) splitChange(change MetadataChange, current *record.Metadata, client Client, stage overwriteStage) (deferredMetadata, MetadataChange) {
 	d = d.rebaseChange(current)
 	isOverwrite := stage == overwriteUnflushed
-	isOtherDevice := !d.client.isSameDevice(client)
+	isOtherDevice := !d.client.IsSameDevice(client)
 	if change.Attributes != nil && !isOtherDevice {
 		if d.change.Attributes = nil; isOverwrite && *change.Attributes&^attributeArchive != current.GetAttributes()&^attributeArchive {
 			d.change.Attributes, change.Attributes = new(*change.Attributes), nil

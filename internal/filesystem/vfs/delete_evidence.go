@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
@@ -15,17 +16,17 @@ import (
 // writer meant to save, if that is another.
 func (t *transaction) describeDelete(client Client, key namespace.Key, shown replica.Node) (evidence conflict.Evidence, savedName *record.FileName, err error) {
 	v, version := t.volume, shown.Version
-	state, err := getNameState(t.View, key)
+	state, err := localstate.GetNameState(t.View, key)
 	if err != nil {
 		return evidence, nil, err
 	}
-	own, err := v.getOwnRecord(t.View, key, client)
+	own, err := v.localState.GetLoadRecord(t.View, key, client)
 	if err != nil {
 		return evidence, nil, err
 	}
-	deleted := v.newSnapshot(state, shown)
+	deleted := v.localState.NewSnapshot(state, shown)
 	evidence = conflict.Evidence{Operation: conflict.OperationDelete, Name: conflict.ClassifyName(key.Name, version)}
-	evidence.ArrivedRecently, evidence.Delete.IsConflictCopy = deleted.isRecentArrival, version.ConflictOf != ""
+	evidence.ArrivedRecently, evidence.Delete.IsConflictCopy = deleted.IsRecentArrival, version.ConflictOf != ""
 	if own.GetUnloadedDataId() == namespace.GetDataID(version) && own.GetReplacedAt() != nil {
 		evidence.Delete.Deferred = conflict.Verdict(own.DeferredVerdict)
 		if directory, err := t.GetDirectory(t.ResolveDirectoryID(own.ReplacedAt.DirectoryId)); directory != nil || err != nil {
@@ -43,7 +44,7 @@ func (t *transaction) describeDelete(client Client, key namespace.Key, shown rep
 	}
 	found, err := v.findRecord(t.View, key, client, deleted)
 	wasScanned := !evidence.Delete.IsConflictCopy && found.Record.GetScannedDataId() == namespace.GetDataID(version)
-	evidence.Record, evidence.Delete.WasRead = found.state, found.state.HasVersion() || isWrittenBy(version, client) || wasScanned
+	evidence.Record, evidence.Delete.WasRead = found.state, found.state.HasVersion() || localstate.IsWrittenBy(version, client) || wasScanned
 	evidence.WasScanned = wasScanned
 	if own != nil && !own.IsPossibleLoad && v.namesVersion(own, version) { // found may be of the file that had this path before.
 		evidence.Delete.WasRead = true
@@ -98,9 +99,9 @@ func (t *transaction) isBackupOfLoadedFile(client Client, directoryID uint64, ve
 	if err != nil || !namespace.IsLive(original.Version) {
 		return false, err
 	}
-	found, err := t.volume.findRecord(t.View, source, client, &snapshot{version: original.Version})
+	found, err := t.volume.findRecord(t.View, source, client, &localstate.Snapshot{Version: original.Version})
 	hasRenamersSave := original.Version.User == version.User && original.Version.Site == version.Site && found.state.HasVersion()
-	if hasRenamersSave && isWrittenBy(original.Version, client) && original.Version.SaveTime >= version.SaveTime {
+	if hasRenamersSave && localstate.IsWrittenBy(original.Version, client) && original.Version.SaveTime >= version.SaveTime {
 		return true, err // The client's own save has moved the version here, and was judged against it.
 	}
 	if hasRenamersSave { // Some applications keep their backups in another directory.

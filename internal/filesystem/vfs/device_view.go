@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/record"
@@ -69,19 +70,19 @@ func lacksLayers(loaded *record.LoadRecord) bool {
 // getSize returns a negative size if it is unknown.
 func (view deviceView) getSize() int64 {
 	size := int64(-1)
-	view.visitSources(rangeSet{{0, math.MaxInt64}}, func(source contentPrefix, r byteRange) {
-		if source.isKnown() && (r.start < source.size || r.start == 0) {
-			size = max(size, min(r.end, source.size))
+	view.visitSources(byterange.Set{{Start: 0, End: math.MaxInt64}}, func(source contentPrefix, r byterange.Range) {
+		if source.isKnown() && (r.Start < source.size || r.Start == 0) {
+			size = max(size, min(r.End, source.size))
 		}
 	})
 	return size
 }
 
 // visitSources calls visit for each part of ranges, with the content that supplies it.
-func (view deviceView) visitSources(ranges rangeSet, visit func(source contentPrefix, r byteRange)) {
+func (view deviceView) visitSources(ranges byterange.Set, visit func(source contentPrefix, r byterange.Range)) {
 	for _, layer := range slices.Backward(view.layers) {
-		uncovered := ranges.subtract(decodeRanges(layer.Ranges))
-		for _, r := range ranges.subtract(uncovered) {
+		uncovered := ranges.Subtract(byterange.Decode(layer.Ranges))
+		for _, r := range ranges.Subtract(uncovered) {
 			visit(contentPrefix{layer.Content, layer.DataSize}, r)
 		}
 		ranges = uncovered
@@ -93,7 +94,7 @@ func (view deviceView) visitSources(ranges rangeSet, visit func(source contentPr
 
 // findChange reports whether current may have a byte within ranges that neither view nor saved, which may be unknown, has at
 // that offset. isCertain is false if that depends on content that is unknown or not cached, or if ctx has ended.
-func (v *Volume) findChange(ctx context.Context, view deviceView, current, saved contentPrefix, ranges rangeSet) (hasChange, isCertain bool) {
+func (v *Volume) findChange(ctx context.Context, view deviceView, current, saved contentPrefix, ranges byterange.Set) (hasChange, isCertain bool) {
 	readBlock := func(source contentPrefix, start, end int64) (block []byte, isRead bool) {
 		block = make([]byte, max(0, min(end, source.size)-start))
 		if !source.isKnown() || ctx.Err() != nil || len(block) > 0 && !v.config.Cache.ReadCachedAt(source.content, block, start) {
@@ -101,9 +102,9 @@ func (v *Volume) findChange(ctx context.Context, view deviceView, current, saved
 		}
 		return block, true
 	}
-	view.visitSources(ranges.clip(current.size), func(source contentPrefix, r byteRange) {
-		for start := r.start; start < r.end && !isCertain; start += comparedBlockBytes {
-			end := min(start+comparedBlockBytes, r.end)
+	view.visitSources(ranges.Clip(current.size), func(source contentPrefix, r byterange.Range) {
+		for start := r.Start; start < r.End && !isCertain; start += comparedBlockBytes {
+			end := min(start+comparedBlockBytes, r.End)
 			currentBlock, isCurrentRead := readBlock(current, start, end)
 			if !isCurrentRead {
 				hasChange = true
@@ -128,29 +129,29 @@ func (v *Volume) findChange(ctx context.Context, view deviceView, current, saved
 func (check *saveCheck) listNextLayers(version *record.Version) []*record.ViewLayer {
 	loaded, draft := check.found.Record, check.draft
 	size := namespace.DataSize(version)
-	written := decodeRanges(draft.OverwrittenRanges)
+	written := byterange.Decode(draft.OverwrittenRanges)
 	if size < namespace.DataSize(draft.Base) {
-		written.add(size, math.MaxInt64)
+		written.Add(size, math.MaxInt64)
 	}
 	last := &record.ViewLayer{Content: version.Content, DataSize: size, DataId: namespace.GetDataID(version), FollowsChanges: check.followsChanges()}
 	areChangesKept := check.Verdict != conflict.VerdictCurrent && !check.isOnlyDoubtedForEarlierView() || check.followsViewCopy()
 	if areChangesKept && check.viewCopyLineID == 0 { // Otherwise the next patch needs the view.
-		written.add(0, math.MaxInt64)
+		written.Add(0, math.MaxInt64)
 	}
 	var layers []*record.ViewLayer
 	for _, layer := range loaded.GetLayers() {
 		isInView := check.found.NamesCurrentVersion || !precedesContent(layer, loaded)
 		last.FollowsChanges = last.FollowsChanges || layer.FollowsChanges && isInView
 		if layer.DataId == namespace.GetDataID(draft.Base) && layer.Content != nil { // No other device has written since.
-			written = decodeRanges(slices.Concat(encodeRanges(written), layer.Ranges))
-		} else if len(decodeRanges(layer.Ranges).subtract(written)) > 0 {
+			written = byterange.Decode(slices.Concat(byterange.Encode(written), layer.Ranges))
+		} else if len(byterange.Decode(layer.Ranges).Subtract(written)) > 0 {
 			layers = append(layers, layer)
 		}
 	}
 	if len(layers) >= maxLayerCount {
-		layers = append([]*record.ViewLayer{newUnknownLayer(decodeRanges(slices.Concat(layers[0].Ranges, layers[1].Ranges)))}, layers[2:]...)
+		layers = append([]*record.ViewLayer{newUnknownLayer(byterange.Decode(slices.Concat(layers[0].Ranges, layers[1].Ranges)))}, layers[2:]...)
 	}
-	if last.Ranges = encodeRanges(written); len(written) > maxLayerRangeCount {
+	if last.Ranges = byterange.Encode(written); len(written) > maxLayerRangeCount {
 		last = newUnknownLayer(written)
 	}
 	last.SaveTime, last.LacksRemoteVersion = version.SaveTime, !areChangesKept && !check.evidence.Patch.IsLocalVersion
@@ -165,11 +166,11 @@ func (check *saveCheck) isOnlyDoubtedForEarlierView() bool {
 }
 
 // newUnknownLayer returns a layer without content that covers at least ranges, which is not empty.
-func newUnknownLayer(ranges rangeSet) *record.ViewLayer {
+func newUnknownLayer(ranges byterange.Set) *record.ViewLayer {
 	if len(ranges) > maxLayerRangeCount {
-		ranges = rangeSet{{ranges[0].start, ranges[len(ranges)-1].end}}
+		ranges = byterange.Set{{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}}
 	}
-	return &record.ViewLayer{Ranges: encodeRanges(ranges), FollowsChanges: true}
+	return &record.ViewLayer{Ranges: byterange.Encode(ranges), FollowsChanges: true}
 }
 
 // followsChanges returns record.ViewLayer.FollowsChanges for the partial write of check.
@@ -183,7 +184,7 @@ func (check *saveCheck) describePatchedView(view deviceView) (patch patchedView,
 		return patch, false
 	}
 	saved := getData(check.incoming)
-	written := decodeRanges(check.draft.OverwrittenRanges).clip(saved.size)
+	written := byterange.Decode(check.draft.OverwrittenRanges).Clip(saved.size)
 	if !view.loaded.isKnown() {
 		return patch, false
 	}
@@ -192,7 +193,7 @@ func (check *saveCheck) describePatchedView(view deviceView) (patch patchedView,
 		size = min(size, saved.size)
 	}
 	if len(written) > 0 {
-		size = max(size, written[len(written)-1].end)
+		size = max(size, written[len(written)-1].End)
 	}
 	return patchedView{view, saved, written, size}, true
 }
@@ -210,7 +211,7 @@ func (t *transaction) rebaseWrites(check *saveCheck, view deviceView) (*record.C
 	if !isKnown {
 		return nil, nil
 	}
-	request := &comparison{key: comparisonKey{savedID: check.incoming.SaveId, newerID: check.replaced.version.SaveId, isRebase: true}}
+	request := &comparison{key: comparisonKey{savedID: check.incoming.SaveId, newerID: check.replaced.Version.SaveId, isRebase: true}}
 	request.evaluate = func(ctx context.Context) comparisonResult {
 		content, err := t.volume.sealPatchedView(ctx, patch)
 		if err != nil {
@@ -230,7 +231,7 @@ func (t *transaction) rebaseWrites(check *saveCheck, view deviceView) (*record.C
 type patchedView struct {
 	view    deviceView
 	saved   contentPrefix
-	written rangeSet
+	written byterange.Set
 	size    int64
 }
 
@@ -240,17 +241,17 @@ func (v *Volume) sealPatchedView(ctx context.Context, patch patchedView) (*recor
 	rebased := contents.NewWorkingCopy(patch.saved.content)
 	defer rebased.Close()
 	err := rebased.MoveTail(ctx, patch.saved.size, patch.size) // The named streams follow the data.
-	patch.view.visitSources(patch.written.listGaps(0, patch.size), func(source contentPrefix, r byteRange) {
+	patch.view.visitSources(patch.written.ListGaps(0, patch.size), func(source contentPrefix, r byterange.Range) {
 		if !source.isKnown() || !contents.IsCached(source.content) {
 			err = ErrUnavailable
 			return
 		}
-		end := min(r.end, max(source.size, r.start))
-		if r.start < end {
-			err = errors.Join(err, rebased.CopyFrom(ctx, contents.ResolveAlias(source.content), r.start, r.start, end-r.start))
+		end := min(r.End, max(source.size, r.Start))
+		if r.Start < end {
+			err = errors.Join(err, rebased.CopyFrom(ctx, contents.ResolveAlias(source.content), r.Start, r.Start, end-r.Start))
 		}
-		if end < r.end {
-			err = errors.Join(err, rebased.ZeroRange(ctx, end, r.end-end))
+		if end < r.End {
+			err = errors.Join(err, rebased.ZeroRange(ctx, end, r.End-end))
 		}
 	})
 	if err != nil {

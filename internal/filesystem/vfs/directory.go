@@ -60,7 +60,8 @@ func (t *transaction) createDirectory(client Client, target location, options Op
 	return h, nil
 }
 
-func (h *directoryHandle) Node() NodeID     { return h.node.id }
+func (h *directoryHandle) Node() NodeID { return h.node.id }
+
 func (h *directoryHandle) WasCreated() bool { return h.wasCreated }
 
 func (h *directoryHandle) Path() (path string) {
@@ -179,7 +180,7 @@ func (h *directoryHandle) Rename(ctx context.Context, newPath string, _ bool) er
 		}
 		t.removeAlias(target.key)
 		t.admitClient(h.client, target.usedAliases)
-		t.volume.config.Pins.RecordDirectoryMove(t.Transaction, directory.ParentId, target.key.DirectoryID)
+		t.volume.config.Pins.RecordDirectoryMove(t.Transaction.Transaction, directory.ParentId, target.key.DirectoryID)
 		t.emitLocal(h, &h.client, Event{
 			Kind: EventRenamed, Path: t.GetChildPath(target.key.DirectoryID, target.name), OldPath: getDirectoryPath(t.View, directory), IsDirectory: true,
 		})
@@ -301,6 +302,7 @@ func (h *directoryHandle) Flush(ctx context.Context) error {
 }
 
 func (h *directoryHandle) Close(ctx context.Context) error { return h.finish(ctx, false) }
+
 func (h *directoryHandle) Abort(ctx context.Context) error { return h.finish(ctx, true) }
 
 func (h *directoryHandle) finish(ctx context.Context, isAbort bool) error {

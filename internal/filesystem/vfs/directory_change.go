@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
@@ -31,7 +32,7 @@ const pendingRemovalTimeout = 4 * time.Second
 var errRemovalPending = errors.New("the removal of the directory is not stored yet")
 
 func getDirectoryChange(view *replica.View, directoryID uint64) (*record.DirectoryChange, error) {
-	return getRecord[record.DirectoryChange](view, makeLocalKey(directoryChangeTable, directoryID))
+	return localstate.Get[record.DirectoryChange](view, localstate.MakeKey(localstate.DirectoryChangeTable, directoryID))
 }
 
 func getFormerKey(change *record.DirectoryChange) namespace.Key {
@@ -41,7 +42,7 @@ func getFormerKey(change *record.DirectoryChange) namespace.Key {
 // recordDirectoryMove runs before client renames directory.
 func (t *transaction) recordDirectoryMove(client Client, directory *record.Directory) {
 	now, key := t.volume.now().UnixNano(), namespace.GetDirectoryKey(directory)
-	change := &record.DirectoryChange{Time: now, Client: encodeClient(client)}
+	change := &record.DirectoryChange{Time: now, Client: localstate.EncodeClient(client)}
 	if !isTemporaryDirectoryName(t.View, getRequestedKey(directory)) { // The next directory of such a name is another save's.
 		change.FormerParentId, change.FormerName, change.MoveTime, change.MovePosition = key.DirectoryID, key.Name, now, t.Position()
 		change.EarlySaveIds = t.ListEarlySaveIDsBeneath(directory.Id)
@@ -57,7 +58,7 @@ func (t *transaction) recordDirectoryRemoval(client Client, directory *record.Di
 	if change == nil || !change.IsSwapped && t.volume.getAge(change.MoveTime) > maxReplacementDelay {
 		change = &record.DirectoryChange{}
 	}
-	change.Time, change.Client, change.IsRemoved, change.LastMoveId = t.volume.now().UnixNano(), encodeClient(client), true, directory.LastMoveId
+	change.Time, change.Client, change.IsRemoved, change.LastMoveId = t.volume.now().UnixNano(), localstate.EncodeClient(client), true, directory.LastMoveId
 	change.MoverPosition = 0
 	t.putDirectoryChange(directory.Id, change)
 	return err
@@ -65,7 +66,7 @@ func (t *transaction) recordDirectoryRemoval(client Client, directory *record.Di
 
 // recordSwap runs when client renames a directory to key.
 func (t *transaction) recordSwap(client Client, key namespace.Key, directoryID uint64) error {
-	vacated, err := getRecord[record.VacatedName](t.View, makeVacatedKey(key, client))
+	vacated, err := localstate.Get[record.VacatedName](t.View, localstate.MakeVacatedKey(key, client))
 	if vacated == nil || vacated.DirectoryId == directoryID || t.volume.getAge(vacated.Time) > savestep.GapTimeout {
 		return err
 	}
@@ -83,10 +84,10 @@ func isKeptAfterSwap(change *record.DirectoryChange) bool {
 
 // putDirectoryChange deletes the record if change is nil.
 func (t *transaction) putDirectoryChange(directoryID uint64, change *record.DirectoryChange) {
-	if localKey := makeLocalKey(directoryChangeTable, directoryID); change == nil {
+	if localKey := localstate.MakeKey(localstate.DirectoryChangeTable, directoryID); change == nil {
 		t.PutLocal(localKey, nil)
 	} else {
-		t.putRecord(localKey, change)
+		t.PutRecord(localKey, change)
 	}
 	t.onCommit(func() {
 		if delete(t.volume.keptDirectoryIDs, directoryID); isKeptAfterSwap(change) {
@@ -98,7 +99,7 @@ func (t *transaction) putDirectoryChange(directoryID uint64, change *record.Dire
 func (v *Volume) loadKeptDirectories() error {
 	v.keptDirectoryIDs = map[uint64]bool{}
 	return v.read(func(view *replica.View) error {
-		return scanRecords(view, []byte{directoryChangeTable}, func(localKey []byte, change *record.DirectoryChange) {
+		return localstate.Scan(view, []byte{localstate.DirectoryChangeTable}, func(localKey []byte, change *record.DirectoryChange) {
 			if isKeptAfterSwap(change) {
 				v.keptDirectoryIDs[binary.BigEndian.Uint64(localKey[1:])] = true
 			}
@@ -229,16 +230,16 @@ func (v *Volume) scheduleDirectoryCheck(event replica.Event) {
 
 // scheduleAllDirectoryChecks covers the events that a crash or a snapshot has lost.
 func (v *Volume) scheduleAllDirectoryChecks(ctx context.Context) error {
-	for next := []byte{directoryChangeTable}; next != nil && ctx.Err() == nil; {
+	for next := []byte{localstate.DirectoryChangeTable}; next != nil && ctx.Err() == nil; {
 		start, visitedCount := next, 0
 		next = nil
 		err := v.read(func(view *replica.View) error {
-			return view.ScanLocalRange(start, []byte{directoryChangeTable + 1}, func(key, value []byte) bool {
+			return view.ScanLocalRange(start, []byte{localstate.DirectoryChangeTable + 1}, func(key, value []byte) bool {
 				if visitedCount++; visitedCount > expiryPageSize {
 					next = slices.Clone(key)
 					return false
 				}
-				change, _ := decodeRecord[record.DirectoryChange](key, value)
+				change, _ := localstate.Decode[record.DirectoryChange](key, value)
 				directory, _ := view.GetRemovedDirectory(binary.BigEndian.Uint64(key[1:]))
 				if change.GetIsRemoved() && (!directory.IsRemoved || directory.LastMoveId != change.LastMoveId) {
 					v.directoryChecks.Add(binary.BigEndian.Uint64(key[1:]))
@@ -292,14 +293,14 @@ func (v *Volume) checkRemovedDirectory(ctx context.Context, directoryID uint64) 
 		if v.config.IsFeedCurrent != nil && !v.config.IsFeedCurrent() { // A later batch may have that site's removal.
 			return false
 		}
-		if err = v.restoreDeletedTree(decodeClient(change.Client), directoryID, change.Time-int64(maxReplacementDelay), moverPosition); err == nil {
+		if err = v.restoreDeletedTree(localstate.DecodeClient(change.Client), directoryID, change.Time-int64(maxReplacementDelay), moverPosition); err == nil {
 			v.forgetDirectoryChange(directoryID)
 		}
 	case directory.IsRemoved:
 	case hasSuccessor:
 		var isRemoved bool
 		if isRemoved, err = v.evacuateDirectory(change, directoryID, directoryID); isRemoved && err == nil {
-			err = v.removeTemporaryParent(decodeClient(change.Client), directory.ParentId)
+			err = v.removeTemporaryParent(localstate.DecodeClient(change.Client), directory.ParentId)
 		}
 		if isRemoved || err != nil {
 			break
@@ -333,7 +334,7 @@ func (t *transaction) reportRevival(change *record.DirectoryChange, directory *r
 // evacuateDirectory moves the files beneath directoryID to the successor of rootID, which has change, and removes it again.
 // It leaves whole each directory that is new there, or whose path the successor lacks or has with another DACL. Its ancestors are then not removed.
 func (v *Volume) evacuateDirectory(change *record.DirectoryChange, rootID, directoryID uint64) (isRemoved bool, err error) {
-	client := decodeClient(change.Client)
+	client := localstate.DecodeClient(change.Client)
 	err = v.read(func(view *replica.View) error {
 		found, err := findSuccessor(view, directoryID, rootID, getFormerKey(change))
 		if found == nil || !found.isExact {
@@ -410,7 +411,7 @@ func (v *Volume) removeEmptyDirectory(client Client, directoryID uint64) error {
 // wasRemovedBy reports whether client has taken directory from the name under which it has come back.
 func (v *Volume) wasRemovedBy(client Client, directory *record.Directory) (wasRemoved bool, err error) {
 	err = v.read(func(view *replica.View) error {
-		vacated, err := getRecord[record.VacatedName](view, makeVacatedKey(getRequestedKey(directory), client))
+		vacated, err := localstate.Get[record.VacatedName](view, localstate.MakeVacatedKey(getRequestedKey(directory), client))
 		wasRemoved = vacated.GetDirectoryId() == directory.Id
 		return err
 	})
@@ -520,7 +521,7 @@ func (v *Volume) checkBackupArrival(event replica.Event, isInKeptTree map[uint64
 		// So only a save that was meant for the former path, of a file that a package still has, gets one.
 		isPackageMember := member != nil && path.Ext(change.FormerName) != ""
 		mayBeDeliberate := !isPackageMember || t.IsSavedAfterMove(version.SaveId, backup) || time.Duration(version.SaveTime-change.MoveTime) > maxReplacementDelay
-		return t.applyInSuccessor(decideCollision(carried, mayBeDeliberate), found, replacement{client: decodeClient(change.Client), directoryID: directoryID, version: carried, kind: kind})
+		return t.applyInSuccessor(decideCollision(carried, mayBeDeliberate), found, replacement{client: localstate.DecodeClient(change.Client), directoryID: directoryID, version: carried, kind: kind})
 	})
 }
 
@@ -542,7 +543,7 @@ func (v *Volume) restoreAfterVoidSwap(before *record.Directory) {
 	})
 	if isKeptAfterSwap(change) {
 		if !hasApplied && v.getAge(change.MoveTime) <= savestep.AbandonTimeout {
-			err = v.restoreDeletedTree(decodeClient(change.Client), before.Id, change.MoveTime, 0)
+			err = v.restoreDeletedTree(localstate.DecodeClient(change.Client), before.Id, change.MoveTime, 0)
 		}
 		v.forgetDirectoryChange(before.Id)
 	}
@@ -591,7 +592,7 @@ func (v *Volume) visitDeletedTree(client Client, directoryID uint64, startTime i
 // listFormerChildIDs returns the subdirectories of directoryID, and those that clients have removed from it since startTime.
 func (v *Volume) listFormerChildIDs(directoryID uint64, startTime int64) (childIDs []uint64, err error) {
 	err = v.read(func(view *replica.View) error {
-		return scanRecords(view, makeLocalKey(vacatedTable, directoryID), func(_ []byte, vacated *record.VacatedName) {
+		return localstate.Scan(view, localstate.MakeKey(localstate.VacatedTable, directoryID), func(_ []byte, vacated *record.VacatedName) {
 			child, _ := view.GetRemovedDirectory(vacated.DirectoryId)
 			if vacated.Time >= startTime && child.ParentId == directoryID && !slices.Contains(childIDs, child.Id) {
 				childIDs = append(childIDs, child.Id)
@@ -668,7 +669,7 @@ func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime
 		return errors.Join(err, v.update(func(t *transaction) error {
 			change, err := getDirectoryChange(t.View, id)
 			live, lookupErr := t.GetDirectory(id)
-			isOwnRemoval := change.GetIsRemoved() && change.Time >= startTime && matchesClient(change.Client, client)
+			isOwnRemoval := change.GetIsRemoved() && change.Time >= startTime && localstate.MatchesClient(change.Client, client)
 			if err = errors.Join(err, lookupErr); err != nil || live != nil || !isOwnRemoval || t.WasRemovedAt(id, moverPosition) || t.IsRemovedByMover(id, directoryID, moverPosition) {
 				return err
 			}

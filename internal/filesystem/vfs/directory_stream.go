@@ -131,7 +131,8 @@ func (h *directoryHandle) ZeroRange(ctx context.Context, offset, length int64) e
 	return h.WriteAt(ctx, make([]byte, max(0, min(length, MaxDirectoryStreamBytes+1))), offset)
 }
 
-func (h *directoryHandle) LockRange(uint64, uint64)                    {}
+func (h *directoryHandle) LockRange(uint64, uint64) {}
+
 func (h *directoryHandle) UnlockRange(context.Context, uint64, uint64) {}
 
 func (h *directoryHandle) CopyRange(ctx context.Context, source Handle, sourceOffset, offset, length int64) error {

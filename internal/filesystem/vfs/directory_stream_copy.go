@@ -189,7 +189,7 @@ func (h *directoryHandle) setSaving(isSaving bool) {
 // unflushed writes to copied fail from now on, and those that have flushed fail if their save goes on. It needs both
 // locks of the node.
 func (h *directoryHandle) interruptOtherSaves(copied *streamCopy, name string) {
-	isOtherDevice := func(other *directoryHandle) bool { return !other.client.isSameDevice(h.client) }
+	isOtherDevice := func(other *directoryHandle) bool { return !other.client.IsSameDevice(h.client) }
 	for _, writer := range copied.writers {
 		if isOtherDevice(writer) {
 			writer.lostWriteErr = ErrIncompleteSave

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 )
@@ -23,7 +24,7 @@ const (
 
 // getDirectoryTimes returns the merged times, and whether the local record has the last entry change.
 func getDirectoryTimes(view *replica.View, id uint64) (times namespace.DirectoryTimes, isLocalLast bool, err error) {
-	encoded, err := view.GetLocal(makeLocalKey(timeTable, id))
+	encoded, err := view.GetLocal(localstate.MakeKey(localstate.TimeTable, id))
 	if err != nil {
 		return times, false, err
 	}
@@ -71,7 +72,7 @@ func (t *transaction) writeDirectoryTimes() error {
 		default:
 			times.AddEntryChange(max(added.LastEntryTime, times.SetTime+1, times.LateArrivalTime+1))
 		}
-		t.PutLocal(makeLocalKey(timeTable, id), times.Encode())
+		t.PutLocal(localstate.MakeKey(localstate.TimeTable, id), times.Encode())
 	}
 	return nil
 }

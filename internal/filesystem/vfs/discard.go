@@ -18,7 +18,7 @@ func (h *fileHandle) saveOnAbort(ctx context.Context) error {
 	h.node.mu.Lock()
 	b, s := h.branch, h.session
 	// An empty file at an unused name is complete and replaces nothing.
-	isNameUnused := b.isNew && b.base.version == nil && b.deleted == nil
+	isNameUnused := b.isNew && b.base.Version == nil && b.deleted == nil
 	isComplete := isNameUnused && s.state.Size() == 0 && b.getCommitted().Content.GetSize() == 0 && s.getFailure() == nil
 	// Another device may have acted on a finished update of a shared file, so that must not be undone.
 	isComplete = isComplete || s.hasMergedUpdate()

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
@@ -44,7 +45,7 @@ func (d *discardedDraftTracker) addKey(key namespace.Key) {
 }
 
 func parseDiscardedDraftKey(localKey []byte) namespace.Key {
-	name, _, _ := strings.Cut(string(localKey[localKeyPrefixBytes:]), "\x00")
+	name, _, _ := strings.Cut(string(localKey[localstate.KeyPrefixBytes:]), "\x00")
 	return namespace.Key{DirectoryID: binary.BigEndian.Uint64(localKey[1:]), Name: name}
 }
 
@@ -65,7 +66,7 @@ func (t *transaction) recordDiscardedDrafts(file *node, client Client) {
 		discarded := &record.Draft{
 			Version: &record.Version{SaveId: draft.Version.SaveId, User: client.User, SaveTime: v.now().UnixNano()}, EarlierSeriesIds: draft.EarlierSeriesIds,
 		}
-		t.putRecord(makeLocalKey(discardedDraftTable, key.DirectoryID, key.Name, strconv.FormatUint(draft.Id, 16)), discarded)
+		t.PutRecord(localstate.MakeKey(discardedDraftTable, key.DirectoryID, key.Name, strconv.FormatUint(draft.Id, 16)), discarded)
 		t.onCommit(func() { v.discardedDrafts.addKey(key) })
 	}
 }
@@ -106,7 +107,7 @@ type discardedDraftSet struct {
 
 func findDiscardedDrafts(view *replica.View, key namespace.Key) (found discardedDraftSet, err error) {
 	shown, lookupErr := view.Lookup(key)
-	err = scanRecords(view, makeLocalKey(discardedDraftTable, key.DirectoryID, key.Name), func(localKey []byte, draft *record.Draft) {
+	err = localstate.Scan(view, localstate.MakeKey(discardedDraftTable, key.DirectoryID, key.Name), func(localKey []byte, draft *record.Draft) {
 		found.localKeys, found.lastTime = append(found.localKeys, slices.Clone(localKey)), max(found.lastTime, draft.Version.GetSaveTime())
 		lastSaveIDs := append(slices.Clone(draft.EarlierSeriesIds), draft.Version.GetSaveId())
 		// A later save, as of a named stream, keeps the data ID but has a save ID outside of the series.
@@ -146,7 +147,7 @@ func (v *Volume) checkDiscardedDrafts(ctx context.Context, key namespace.Key) (i
 		synced, err = findDiscardedDrafts(view, key)
 		return err
 	})
-	isObsolete := v.isExpired(synced.lastTime) || !v.mayPeerLackRecords() && v.config.Replica.SyncInBackground(ctx) == nil && !v.mayPeerLackRecords()
+	isObsolete := v.localState.IsExpired(synced.lastTime) || !v.mayPeerLackRecords() && v.config.Replica.SyncInBackground(ctx) == nil && !v.mayPeerLackRecords()
 	if err != nil || synced.published == nil && !isObsolete {
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
@@ -34,7 +35,7 @@ func (b *branch) saveDiverged(ctx context.Context, c *commit) error {
 		case planned.Placement == openfile.PlaceAsSuccessor:
 			c.draft.OverwrittenRanges = nil // The notice is the verdict on these.
 			err = b.updateAttached(func(t *transaction, directoryID uint64) error {
-				head := t.nameVersion(b.node, b.base.version)
+				head := t.nameVersion(b.node, b.base.Version)
 				if shown, err := b.node.lookup(t.View); err != nil {
 					return err
 				} else if shown.Version.GetSaveId() == GetMergedSaveID(head) { // The notice must name the version that was stored.
@@ -69,7 +70,7 @@ func (b *branch) saveDiverged(ctx context.Context, c *commit) error {
 func (c *commit) markHeadKept() {
 	if c.session.stream.name == "" {
 		c.draft.IsBaseShared, c.draft.KeptBytes, c.draft.OverwrittenRanges, c.draft.ReadRanges = true, 0, nil, nil
-		c.change = dataChange{written: rangeSet{{0, MaxFileSize}}}
+		c.change = dataChange{written: byterange.Set{{Start: 0, End: MaxFileSize}}}
 	} else {
 		c.draft.StreamWrites[len(c.draft.StreamWrites)-1].WasJudged = true
 	}
@@ -77,7 +78,7 @@ func (c *commit) markHeadKept() {
 
 // copyHead makes a conflict copy of the head, which c replaces unread.
 func (b *branch) copyHead(ctx context.Context, c *commit) error {
-	v, stream, head := b.volume, c.session.stream, namespace.CopyVersion(b.base.version)
+	v, stream, head := b.volume, c.session.stream, namespace.CopyVersion(b.base.Version)
 	position, _ := findVersionSegment(head, stream.name) // An absent stream is empty.
 	if c.markHeadKept(); position.size == 0 || stream.name == "" && v.hasEqualData(ctx, c.draft.Version, head) {
 		return nil

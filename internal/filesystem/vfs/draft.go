@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/storage/record"
 )
 
@@ -118,7 +119,7 @@ func (b *branch) recordDraft(c *commit, exclusions []*exclusion) error {
 		if draft.IsDataModified && c.session != nil {
 			draft.DatabaseDataIds = v.listDatabaseDataIDs(file, author.client)
 		}
-		t.putRecord(makeLocalKey(flushedTable, draft.Id), draft)
+		t.PutRecord(localstate.MakeKey(localstate.FlushedTable, draft.Id), draft)
 		t.holdDirectory(b, draft.DirectoryId)
 		t.onCommit(func() {
 			v.config.Cache.Retain(draft.Version.Content)
@@ -167,12 +168,12 @@ func (t *transaction) removeDraft(b *branch) {
 		}
 	})
 	t.holdDirectory(b, 0)
-	t.removeDraftRecord(flushedTable, draft)
+	t.removeDraftRecord(localstate.FlushedTable, draft)
 }
 
 // removeDraftRecord deletes draft from table and releases its content.
 func (t *transaction) removeDraftRecord(table byte, draft *record.Draft) {
-	t.PutLocal(makeLocalKey(table, draft.Id), nil)
+	t.PutLocal(localstate.MakeKey(table, draft.Id), nil)
 	t.onCommit(func() {
 		t.volume.config.Drafts.Release(draft.Id)
 		t.volume.config.Cache.Release(draft.Version.Content)

@@ -15,7 +15,7 @@ func (n *node) restrictDetachedDrafts(view *replica.View, shown *record.Version,
 	described := info.SecurityDescriptor
 	for _, b := range n.branches {
 		if b.isNew || !bytes.Equal(described, b.metadata.GetSecurityDescriptor()) ||
-			namespace.IsLive(shown) && merge.IsSameDocument(shown.Metadata, b.base.version.Metadata) {
+			namespace.IsLive(shown) && merge.IsSameDocument(shown.Metadata, b.base.Version.Metadata) {
 			continue
 		}
 		restricted, err := view.ApplyDocumentRevocations(b.metadata, shown)

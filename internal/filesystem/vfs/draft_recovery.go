@@ -9,13 +9,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
 
-// interruptedSave is a record of flushedTable or deletedTable that no working copy owns. It retains its content.
+// interruptedSave is a record of FlushedTable or DeletedTable that no working copy owns. It retains its content.
 type interruptedSave struct {
 	table byte
 	draft *record.Draft
@@ -24,7 +25,7 @@ type interruptedSave struct {
 // listDrafts returns the drafts in a table, oldest first.
 func (v *Volume) listDrafts(table byte) (drafts []*record.Draft, err error) {
 	err = v.read(func(view *replica.View) error {
-		return scanRecords(view, []byte{table}, func(_ []byte, draft *record.Draft) { drafts = append(drafts, draft) })
+		return localstate.Scan(view, []byte{table}, func(_ []byte, draft *record.Draft) { drafts = append(drafts, draft) })
 	})
 	slices.SortStableFunc(drafts, func(a, b *record.Draft) int { return cmp.Compare(a.Version.GetSaveTime(), b.Version.GetSaveTime()) })
 	return drafts, err
@@ -32,10 +33,10 @@ func (v *Volume) listDrafts(table byte) (drafts []*record.Draft, err error) {
 
 // loadInterruptedSaves finds the saves that were in progress when the process ended.
 func (v *Volume) loadInterruptedSaves() (err error) {
-	if v.loadedDeletes, err = v.listDrafts(deletedTable); err != nil {
+	if v.loadedDeletes, err = v.listDrafts(localstate.DeletedTable); err != nil {
 		return err
 	}
-	v.loadedDrafts, err = v.listDrafts(flushedTable)
+	v.loadedDrafts, err = v.listDrafts(localstate.FlushedTable)
 	v.hasUnrecoveredDrafts.Store(true)
 	for _, draft := range slices.Concat(v.loadedDeletes, v.loadedDrafts) {
 		v.config.Cache.Retain(draft.Version.Content)
@@ -57,13 +58,13 @@ func (v *Volume) RecoverFlushedDrafts() error {
 	}
 	continuedSaveIDs := v.planRecovery()
 	isContinued := func(draft *record.Draft) bool { return isRecreation(draft) || continuedSaveIDs[draft.Version.SaveId] }
-	if err := v.recoverSaves(flushedTable, slices.DeleteFunc(slices.Clone(v.loadedDrafts), isContinued)); err != nil {
+	if err := v.recoverSaves(localstate.FlushedTable, slices.DeleteFunc(slices.Clone(v.loadedDrafts), isContinued)); err != nil {
 		return err
 	}
 	v.loadedDrafts = slices.DeleteFunc(v.loadedDrafts, func(draft *record.Draft) bool { return !isContinued(draft) })
 	v.recoverOpenFiles()
 	v.DiscardStoredDrafts(isRecreation)
-	return v.recoverSaves(flushedTable, v.loadedDrafts)
+	return v.recoverSaves(localstate.FlushedTable, v.loadedDrafts)
 }
 
 // UndoInterruptedDeletes restores the files that were being saved by delete and create when the process
@@ -72,7 +73,7 @@ func (v *Volume) RecoverFlushedDrafts() error {
 // the deletes that were pending.
 func (v *Volume) UndoInterruptedDeletes() error {
 	defer func() { v.loadedDeletes = nil }()
-	return errors.Join(v.finishPendingDeletes(), v.recoverSaves(deletedTable, v.loadedDeletes), v.reportRecentDeletes())
+	return errors.Join(v.finishPendingDeletes(), v.recoverSaves(localstate.DeletedTable, v.loadedDeletes), v.reportRecentDeletes())
 }
 
 // DiscardStoredDrafts removes the loaded drafts for which isStored returns true. One that it cannot remove
@@ -80,7 +81,7 @@ func (v *Volume) UndoInterruptedDeletes() error {
 func (v *Volume) DiscardStoredDrafts(isStored func(*record.Draft) bool) {
 	v.loadedDrafts = slices.DeleteFunc(v.loadedDrafts, func(draft *record.Draft) bool {
 		return isStored(draft) && v.update(func(t *transaction) error {
-			t.removeDraftRecord(flushedTable, draft)
+			t.removeDraftRecord(localstate.FlushedTable, draft)
 			return nil
 		}) == nil
 	})
@@ -92,7 +93,7 @@ func (v *Volume) recoverSaves(table byte, drafts []*record.Draft) error {
 		save := interruptedSave{table, draft}
 		if err := v.recoverSave(save); errors.Is(err, ErrDiskFull) {
 			v.config.Logger.Error("the recovery of a file waits for disk space", "name", draft.Version.Name, "error", err)
-			if table == deletedTable {
+			if table == localstate.DeletedTable {
 				v.pendingUndoIDs.Store(draft.Version.DataId, true)
 			}
 			v.unrecoveredSaves.Add(save)
@@ -106,7 +107,7 @@ func (v *Volume) recoverSaves(table byte, drafts []*record.Draft) error {
 func (v *Volume) recoverSave(save interruptedSave) error {
 	err := v.repeatWithComparison(context.Background(), v.update, func(t *transaction) error {
 		t.removeDraftRecord(save.table, save.draft)
-		if save.table == deletedTable {
+		if save.table == localstate.DeletedTable {
 			return t.restoreDeleted(save.draft)
 		}
 		t.isRecovery = true
@@ -137,7 +138,7 @@ func (t *transaction) recoverDraft(draft *record.Draft) error {
 	}
 	if t.volume.isDraftReplaced(shown, draft) {
 		version.Site = t.volume.config.Replica.Site()
-		return t.keepUnmerged(replacement{decodeClient(draft.Client), directoryID, version, replacesState})
+		return t.keepUnmerged(replacement{localstate.DecodeClient(draft.Client), directoryID, version, replacesState})
 	}
 	_, err = t.saveFile(draft)
 	return err
@@ -175,7 +176,7 @@ func (t *transaction) rebaseOnPublishedState(key namespace.Key, draft *record.Dr
 		}
 		// shown has the data of that state, and named streams that draft may lack.
 		base := &record.Version{SaveId: namespace.GetDataID(shown.Version), Streams: draft.Base.GetStreams(), Metadata: shown.Version.Metadata}
-		if rebased.Version, err = t.mergeWithShown(decodeClient(draft.Client), key.DirectoryID, base, draft.Version, shown.Version); rebased.Version == nil {
+		if rebased.Version, err = t.mergeWithShown(localstate.DecodeClient(draft.Client), key.DirectoryID, base, draft.Version, shown.Version); rebased.Version == nil {
 			return draft, err
 		}
 	}
@@ -185,7 +186,7 @@ func (t *transaction) rebaseOnPublishedState(key namespace.Key, draft *record.Dr
 
 func (v *Volume) retryRecovery(_ context.Context, save interruptedSave) (isDone bool) {
 	err := v.recoverSave(save)
-	if save.table == deletedTable && !errors.Is(err, ErrDiskFull) {
+	if save.table == localstate.DeletedTable && !errors.Is(err, ErrDiskFull) {
 		v.pendingUndoIDs.Delete(save.draft.Version.DataId)
 	}
 	return err == nil

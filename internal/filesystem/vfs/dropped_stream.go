@@ -3,6 +3,7 @@ package vfs
 import (
 	"slices"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
@@ -26,7 +27,7 @@ func (t *transaction) findUnreadStreams(client Client, replaced *record.Version,
 		if stream.Size == 0 || use.isMetadata() || isKept(stream) {
 			continue
 		}
-		loaded, err := getRecord[record.StreamLoadRecord](t.View, use.makeKey())
+		loaded, err := localstate.Get[record.StreamLoadRecord](t.View, use.makeKey())
 		if err != nil {
 			return false, false, err
 		}
@@ -70,7 +71,7 @@ func (t *transaction) reportDeletedStreams(client Client, key namespace.Key, del
 	if !hasUnread {
 		return err
 	}
-	own, err := t.volume.getOwnRecord(t.View, key, client)
+	own, err := t.volume.localState.GetLoadRecord(t.View, key, client)
 	if hasEarlier || own != nil && own.SaveId != deleted.SaveId {
 		t.AddStreamNotice(client.User, key.DirectoryID, deleted)
 	}

@@ -252,7 +252,7 @@ func (v *Volume) applyDirectoryEvent(before, after *record.Directory, openFiles 
 			if before == nil || namespace.GetDirectoryKey(before) == namespace.GetDirectoryKey(after) {
 				return nil
 			}
-			t.volume.config.Pins.RecordDirectoryMove(t.Transaction, before.ParentId, after.ParentId)
+			t.volume.config.Pins.RecordDirectoryMove(t.Transaction.Transaction, before.ParentId, after.ParentId)
 			files, err := t.recordFormerPaths(before, openFiles)
 			if err != nil {
 				return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/storage/record"
@@ -21,7 +22,7 @@ func (t *transaction) protectEvictedBase(check *saveCheck) {
 		return
 	}
 	base := namespace.CopyVersion(check.evictedBase)
-	base.Name = check.replaced.version.Name
+	base.Name = check.replaced.Version.Name
 	if replaced := (replacement{client: check.client, directoryID: check.key.DirectoryID, version: base}); check.Verdict == conflict.VerdictAmbiguous {
 		t.addNotice(check.Notice, replaced)
 	} else {
@@ -32,7 +33,7 @@ func (t *transaction) protectEvictedBase(check *saveCheck) {
 // scheduleStoredCopy makes a conflict copy of the stored form of replaced, which has lost its name, in a review.
 func (t *transaction) scheduleStoredCopy(replaced replacement) {
 	t.putReview(&record.SaveReview{
-		SaveId: platform.NewID(t.volume.config.Runtime), DirectoryId: replaced.directoryID, Client: encodeClient(replaced.client), Replaced: replaced.version,
+		SaveId: platform.NewID(t.volume.config.Runtime), DirectoryId: replaced.directoryID, Client: localstate.EncodeClient(replaced.client), Replaced: replaced.version,
 		Saved: &record.Version{}, AwaitsRecords: true, CopiesStoredVersion: true,
 	})
 }
@@ -50,7 +51,7 @@ func (v *Volume) copyStoredVersion(ctx context.Context, review *record.SaveRevie
 		if err != nil {
 			return err
 		}
-		return t.applyDecision(decideCollision(replaced, stored == nil), replacement{client: decodeClient(review.Client), directoryID: directoryID, version: replaced})
+		return t.applyDecision(decideCollision(replaced, stored == nil), replacement{client: localstate.DecodeClient(review.Client), directoryID: directoryID, version: replaced})
 	})
 }
 
@@ -62,7 +63,7 @@ func (v *Volume) findStoredVersion(ctx context.Context, key namespace.Key, versi
 	}
 	fetchContext, cancel := v.config.Runtime.WithTimeout(ctx, reviewFetchTimeout)
 	defer cancel()
-	saves, err := v.config.History.ListSavesSince(fetchContext, key, time.Unix(0, version.SaveTime).Add(-refreshInterval))
+	saves, err := v.config.History.ListSavesSince(fetchContext, key, time.Unix(0, version.SaveTime).Add(-localstate.RefreshInterval))
 	if err != nil && (ctx.Err() != nil || !v.config.IsStoreReachable()) {
 		return nil, ErrUnavailable
 	}

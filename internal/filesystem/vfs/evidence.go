@@ -3,7 +3,9 @@ package vfs
 import (
 	"cmp"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/replication/replica"
@@ -32,7 +34,7 @@ type overwrite struct {
 type saveCheck struct {
 	overwrite
 	// replaced is nil, and Decision is zero, if the save replaces no data.
-	replaced *snapshot
+	replaced *localstate.Snapshot
 	// series holds the partial writes that the save ends so far, if its device may not have loaded their base.
 	series *record.WriteSeries
 	// rewritten is that base, if replaced is only an intermediate state of the series.
@@ -42,7 +44,7 @@ type saveCheck struct {
 	// isRewrite is set if the series has replaced most of rewritten.
 	isRewrite bool
 	// source describes incoming at sourceKey, for a rename.
-	source *snapshot
+	source *localstate.Snapshot
 	// found is about replaced, and sourceRecord about incoming at sourceKey.
 	found, sourceRecord deviceRecord
 	evidence            conflict.Evidence
@@ -58,7 +60,7 @@ type saveCheck struct {
 	// rebased, if not nil, is the content to save in place of that of incoming.
 	rebased *record.Content
 	// otherReads covers what the device has read of replaced through other handles, where no load accounts for that.
-	otherReads rangeSet
+	otherReads byterange.Set
 	// isLoaderOpen is set if one of those handles has made the device's load of replaced, and is still open.
 	isLoaderOpen bool
 	// viewCopyLineID is record.LoadRecord.ViewCopyLineId for after the save.
@@ -83,7 +85,7 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 	v := t.volume
 	check.overwrite = save
 	if save.sourceKey != (namespace.Key{}) {
-		if check.source, err = v.lookUpSnapshot(t.View, save.sourceKey); err != nil {
+		if check.source, err = v.localState.LookUpSnapshot(t.View, save.sourceKey); err != nil {
 			return check, err
 		}
 		if check.sourceRecord, err = v.findRecord(t.View, save.sourceKey, save.client, check.source); err != nil {
@@ -102,11 +104,11 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 			return check, err
 		}
 	}
-	state, err := getNameState(t.View, save.key)
+	state, err := localstate.GetNameState(t.View, save.key)
 	if err != nil {
 		return check, err
 	}
-	check.replaced = v.newSnapshot(state, save.shown)
+	check.replaced = v.localState.NewSnapshot(state, save.shown)
 	if replacesOtherData {
 		err = t.describeReplacedName(&check)
 	}
@@ -124,7 +126,7 @@ func (t *transaction) findReplaced(check *saveCheck) (*record.Version, error) {
 	}
 	version := conflict.GetReplaced(shown, t.NewAuthor(client.User, client.GUID))
 	if removed := v.findRemovedOwnData(shown, client); version == nil && removed != nil {
-		found, err := v.findRecord(t.View, check.key, client, &snapshot{version: removed, tombstone: shown})
+		found, err := v.findRecord(t.View, check.key, client, &localstate.Snapshot{Version: removed, Tombstone: shown})
 		if err != nil || !v.mayLackOwnData(found, removed, client) {
 			return nil, err
 		}
@@ -141,7 +143,7 @@ func (t *transaction) findReplaced(check *saveCheck) (*record.Version, error) {
 	}
 	// The client's own rename to a backup name was judged. Another's may hold an edit that raced the later file.
 	mayBeUnjudged := namespace.IsBackupTombstone(shown) && !v.isOwnRemoval(shown, client)
-	own, err := v.getOwnRecord(t.View, check.key, client)
+	own, err := v.localState.GetLoadRecord(t.View, check.key, client)
 	// So does one of another office, if the device's save over it was judged, and was deleted unstored.
 	hasDeletedLaterSave := isRecordOfWholeSave(own) && own.SaveTime > version.SaveTime && v.isOwnRemoval(shown, client) && !shown.IsRenamed
 	if (own.GetSaveTime() > removalTime || hasDeletedLaterSave) && !mayBeUnjudged {
@@ -152,7 +154,7 @@ func (t *transaction) findReplaced(check *saveCheck) (*record.Version, error) {
 
 // describeReplacedName adds to check the record about its replaced version, and what earlier renames say about that.
 func (t *transaction) describeReplacedName(check *saveCheck) (err error) {
-	v, version := t.volume, check.replaced.version
+	v, version := t.volume, check.replaced.Version
 	if check.found, err = v.findRecord(t.View, check.key, check.client, check.replaced); err != nil {
 		return err
 	}
@@ -168,7 +170,7 @@ func (t *transaction) describeReplacedName(check *saveCheck) (err error) {
 		return err
 	}
 	check.evidence.RenamesConflictCopy = check.sourceKey.DirectoryID == check.key.DirectoryID && namespace.FoldName(check.incoming.ConflictOf) == check.key.Name
-	if isNewContent := check.isOwnEdit() || isWrittenBy(check.incoming, check.client) && check.incoming.MovedFrom == nil; isNewContent {
+	if isNewContent := check.isOwnEdit() || localstate.IsWrittenBy(check.incoming, check.client) && check.incoming.MovedFrom == nil; isNewContent {
 		return nil
 	}
 	_, check.evidence.KeepsFormerFile, err = t.findOwnRenameDestination(check)
@@ -183,7 +185,7 @@ func (t *transaction) findOwnRenameDestination(check *saveCheck) (key namespace.
 	}
 	key = namespace.NewKey(t.ResolveDirectoryID(tombstone.MovedTo.DirectoryId), tombstone.MovedTo.Name)
 	destination, err := t.Lookup(key)
-	return key, namespace.IsLive(destination.Version) && t.volume.haveSameData(destination.Version, check.replaced.version), err
+	return key, namespace.IsLive(destination.Version) && t.volume.haveSameData(destination.Version, check.replaced.Version), err
 }
 
 // isKeptByColleague reports whether check creates a file at, or renames a document onto, a name from which a colleague has renamed the replaced
@@ -199,12 +201,12 @@ func (t *transaction) isKeptByColleague(check *saveCheck) (bool, error) {
 		return false, nil
 	}
 	destination, err := t.Lookup(key)
-	return namespace.IsLive(destination.Version) && t.volume.haveSameData(destination.Version, check.replaced.version), err
+	return namespace.IsLive(destination.Version) && t.volume.haveSameData(destination.Version, check.replaced.Version), err
 }
 
 // isOwnRemoval reports whether shown is the tombstone of a delete or rename by client in this office.
 func (v *Volume) isOwnRemoval(shown *record.Version, client Client) bool {
-	return shown.GetIsTombstone() && shown.Site == v.config.Replica.Site() && isWrittenBy(shown, client)
+	return shown.GetIsTombstone() && shown.Site == v.config.Replica.Site() && localstate.IsWrittenBy(shown, client)
 }
 
 // followsOwnRemoval reports whether the save has first taken the device's own version from the name, which may be that of
@@ -214,14 +216,14 @@ func (t *transaction) followsOwnRemoval(check *saveCheck) bool {
 	if !mayHaveSecondProgram(check.found.Record) || check.incoming == nil || !tombstone.GetIsTombstone() {
 		return false
 	}
-	isSaveStep := isWrittenBy(tombstone, check.client) && v.getAge(tombstone.SaveTime) <= savestep.GapTimeout && !t.mayStartNewFile(check)
+	isSaveStep := localstate.IsWrittenBy(tombstone, check.client) && v.getAge(tombstone.SaveTime) <= savestep.GapTimeout && !t.mayStartNewFile(check)
 	return isSaveStep && !v.haveSameData(tombstone.Replaced, check.incoming)
 }
 
 // findRemovedOwnData returns the version that client has just taken from a name that shows shown, if the client also wrote
 // its data. conflict.GetReplaced omits it, because programs remove their own files all day.
 func (v *Volume) findRemovedOwnData(shown *record.Version, client Client) *record.Version {
-	if !v.isOwnRemoval(shown, client) || v.getAge(shown.SaveTime) > savestep.AbandonTimeout || !isWrittenBy(shown.Replaced, client) {
+	if !v.isOwnRemoval(shown, client) || v.getAge(shown.SaveTime) > savestep.AbandonTimeout || !localstate.IsWrittenBy(shown.Replaced, client) {
 		return nil
 	}
 	return shown.Replaced
@@ -246,18 +248,9 @@ func (t *transaction) isRotation(save overwrite, found deviceRecord) bool {
 	return isKept || found.Record.Content.GetSize() < 0
 }
 
-func (v *Volume) lookUpSnapshot(view *replica.View, key namespace.Key) (*snapshot, error) {
-	shown, err := view.Lookup(key)
-	if err != nil {
-		return nil, err
-	}
-	state, err := getNameState(view, key)
-	return v.newSnapshot(state, shown), err
-}
-
 // judgeReplacement completes the evidence of check, which has a replaced version and the record about it, and sets its Decision.
 func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
-	v, version, evidence := t.volume, check.replaced.version, &check.evidence
+	v, version, evidence := t.volume, check.replaced.Version, &check.evidence
 	evidence.Name = t.ClassifyName(check.key, version)
 	evidence.IsJudgedAgain, evidence.CopiesAmbiguous = check.isProvisional, v.copiesAmbiguous(t.View, check.key)
 	evidence.IsOtherSpelling = v.replacesOtherSpelling(check)
@@ -274,7 +267,7 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 	if hasSameSource && !savestep.IsRenameAside(t, check.key, check.sourceKey) { // A document is no backup of its temporary file.
 		evidence.DiscardsBackup = savestep.DiscardsBackup(savestep.BackupEvidence{
 			Backup: version, Successor: check.incoming,
-			HasLoadedFile: check.sourceRecord.hasLoadedFile(), RenamesOthersSave: !isWrittenBy(check.incoming, check.client),
+			HasLoadedFile: check.sourceRecord.hasLoadedFile(), RenamesOthersSave: !localstate.IsWrittenBy(check.incoming, check.client),
 		})
 	}
 	check.origins = map[conflict.Comparison]conflict.Origin{}
@@ -303,7 +296,7 @@ func (v *Volume) copiesAmbiguous(view *replica.View, key namespace.Key) bool {
 
 // getOriginal returns the version that the decision is about.
 func (check *saveCheck) getOriginal() *record.Version {
-	return cmp.Or(check.rewritten, check.replaced.version)
+	return cmp.Or(check.rewritten, check.replaced.Version)
 }
 
 func (v *Volume) isOwnLocalSave(version *record.Version, client Client, loaded *record.LoadRecord) bool {
@@ -312,10 +305,10 @@ func (v *Volume) isOwnLocalSave(version *record.Version, client Client, loaded *
 
 func (t *transaction) describeBase(check *saveCheck) (conflict.BaseEvidence, error) {
 	v, found := t.volume, check.found
-	evidence := found.describeBase(check.replaced.version)
+	evidence := found.describeBase(check.replaced.Version)
 	evidence.Lock = v.describeLockAtSave(check.key, check.client, check.replaced, found)
-	evidence.ArrivedRecently = check.replaced.isRecent || check.draft.GetWasBaseRecent()
-	evidence.IsPartialLoad = found.NamesCurrentVersion && found.Record.PartialBytes > 0 && !isWrittenBy(check.replaced.version, check.client)
+	evidence.ArrivedRecently = check.replaced.IsRecent || check.draft.GetWasBaseRecent()
+	evidence.IsPartialLoad = found.NamesCurrentVersion && found.Record.PartialBytes > 0 && !localstate.IsWrittenBy(check.replaced.Version, check.client)
 	if v.renamesOwnCopy(check) {
 		evidence.Record = conflict.RecordBoth
 	}
@@ -324,7 +317,7 @@ func (t *transaction) describeBase(check *saveCheck) (conflict.BaseEvidence, err
 	}
 	mayBeLost, err := v.mayLackRecordSinceRestart(t.View, check.replaced)
 	if !mayBeLost && err == nil {
-		mayBeLost, err = hasExpiredLoad(t.View, check.key, check.client.User, check.replaced.version)
+		mayBeLost, err = hasExpiredLoad(t.View, check.key, check.client.User, check.replaced.Version)
 	}
 	if mayBeLost {
 		evidence.Record = conflict.RecordLost
@@ -334,12 +327,12 @@ func (t *transaction) describeBase(check *saveCheck) (conflict.BaseEvidence, err
 
 func (check *saveCheck) describePrograms() conflict.ProgramEvidence {
 	loaded := check.found.Record
-	replacesOwnSave := mayHaveSecondProgram(loaded) && check.found.NamesCurrentVersion && namespace.DataSize(check.replaced.version) > 0
+	replacesOwnSave := mayHaveSecondProgram(loaded) && check.found.NamesCurrentVersion && namespace.DataSize(check.replaced.Version) > 0
 	if !replacesOwnSave || check.incoming == nil {
 		return conflict.ProgramEvidence{}
 	}
 	if check.isPartial() && !check.draft.IsNew {
-		overwritesUnreadData := len(listUnreadRanges(check.draft).clip(namespace.DataSize(check.replaced.version))) > 0
+		overwritesUnreadData := len(listUnreadRanges(check.draft).Clip(namespace.DataSize(check.replaced.Version))) > 0
 		return conflict.ProgramEvidence{HasRepeatedUse: overwritesUnreadData, KeepsHandle: check.draft.FirstBase != nil}
 	}
 	return conflict.ProgramEvidence{

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/replication/retention"
@@ -13,12 +14,12 @@ import (
 // An editor can outlive its load record, and its save would then look like a Save As by a user who never had the file.
 // So an expired record leaves a small one, which says only that the user has had some version.
 
-// expiredLoadLifetime is how long a record of expiredLoadTable outlives the load record.
+// expiredLoadLifetime is how long a record of ExpiredLoadTable outlives the load record.
 const expiredLoadLifetime = retention.DefaultHandoffPeriod
 
 // keepExpiredLoad precedes the removal of loaded, the record at localKey, unless its file is gone.
 func (t *transaction) keepExpiredLoad(localKey []byte, loaded *record.LoadRecord) error {
-	parts := bytes.SplitN(localKey[localKeyPrefixBytes:], []byte{0}, 3)
+	parts := bytes.SplitN(localKey[localstate.KeyPrefixBytes:], []byte{0}, 3)
 	if len(parts) < 3 {
 		return nil
 	}
@@ -27,16 +28,16 @@ func (t *transaction) keepExpiredLoad(localKey []byte, loaded *record.LoadRecord
 	if err != nil || !namespace.IsLive(shown.Version) {
 		return err
 	}
-	expiredKey := makeLocalKey(expiredLoadTable, key.DirectoryID, key.Name, string(parts[1]))
-	existing, err := getRecord[record.LoadRecord](t.View, expiredKey)
+	expiredKey := localstate.MakeKey(localstate.ExpiredLoadTable, key.DirectoryID, key.Name, string(parts[1]))
+	existing, err := localstate.Get[record.LoadRecord](t.View, expiredKey)
 	if err == nil && loaded.Time > existing.GetTime() {
-		t.putRecord(expiredKey, &record.LoadRecord{Time: loaded.Time, SaveId: loaded.SaveId, DataId: loaded.DataId})
+		t.PutRecord(expiredKey, &record.LoadRecord{Time: loaded.Time, SaveId: loaded.SaveId, DataId: loaded.DataId})
 	}
 	return err
 }
 
 // hasExpiredLoad reports whether the last record of user at key has expired, and was of other data than that of version.
 func hasExpiredLoad(view *replica.View, key namespace.Key, user string, version *record.Version) (bool, error) {
-	expired, err := getRecord[record.LoadRecord](view, makeLocalKey(expiredLoadTable, key.DirectoryID, key.Name, user))
+	expired, err := localstate.Get[record.LoadRecord](view, localstate.MakeKey(localstate.ExpiredLoadTable, key.DirectoryID, key.Name, user))
 	return expired != nil && expired.SaveId != version.SaveId && getRecordDataID(expired) != namespace.GetDataID(version), err
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
@@ -44,9 +45,9 @@ type fileHandle struct {
 	// The handle reads session, which is one of branch, if those are set, else pinned. It holds a reference to each.
 	branch  *branch
 	session *session
-	pinned  *snapshot
+	pinned  *localstate.Snapshot
 	// beforeRename is what the handle read under openedKey, if the file has been renamed since.
-	beforeRename *snapshot
+	beforeRename *localstate.Snapshot
 	// Until the handle joins a branch, joinedSaveID is the latest version that this site's locking devices have made of
 	// what it reads, or the base of that draft. It is the only other data that the handle may join.
 	joinedSaveID uint64
@@ -95,7 +96,8 @@ func (v *Volume) newFileHandle(client Client, target location, stream string, fi
 	return h
 }
 
-func (h *fileHandle) Node() NodeID     { return h.node.id }
+func (h *fileHandle) Node() NodeID { return h.node.id }
+
 func (h *fileHandle) WasCreated() bool { return h.wasCreated }
 
 func (h *fileHandle) Path() (path string) {
@@ -162,7 +164,7 @@ func (h *fileHandle) isDataStream() bool { return h.stream == "" }
 
 // getSnapshot returns the version that the handle's data derives from, or nil before OpenData. The
 // caller holds node.mu.
-func (h *fileHandle) getSnapshot() *snapshot {
+func (h *fileHandle) getSnapshot() *localstate.Snapshot {
 	if h.branch != nil {
 		return h.branch.base
 	}
@@ -311,7 +313,7 @@ func (h *fileHandle) finish(ctx context.Context, save func(context.Context) erro
 		if hasWritten && err == nil {
 			err = h.protectSaveAtClose(ctx)
 		}
-		if hasWritten && file.deleter != nil && file.deleter.isSameDevice(h.client) { // The delete is meant for this save too.
+		if hasWritten && file.deleter != nil && file.deleter.IsSameDevice(h.client) { // The delete is meant for this save too.
 			err = errors.Join(err, h.recordPendingDelete(ctx))
 		}
 		h.leaveSession()
@@ -323,7 +325,7 @@ func (h *fileHandle) finish(ctx context.Context, save func(context.Context) erro
 		b.release()
 	}
 	if pinned != nil {
-		v.config.Cache.Release(pinned.version.Content)
+		v.config.Cache.Release(pinned.Version.Content)
 	}
 	v.releaseNode(file)
 	return err

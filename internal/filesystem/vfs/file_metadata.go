@@ -54,7 +54,7 @@ func (t *transaction) setFileMetadata(h *fileHandle, client Client, change Metad
 	dirty := file.getDirtyBranch()
 	isNew := dirty != nil && dirty.isNew
 	ownSessions, hasOtherWriter := file.listDirtySessions(client)
-	isSaving := len(ownSessions) > 0 || slices.ContainsFunc(file.handles, func(other *fileHandle) bool { return other.client.isSameDevice(client) && other.lostWriteErr != nil })
+	isSaving := len(ownSessions) > 0 || slices.ContainsFunc(file.handles, func(other *fileHandle) bool { return other.client.IsSameDevice(client) && other.lostWriteErr != nil })
 	setsCommittedTime := source == nil && change.WriteTime != nil && hasOtherWriter && !isSaving
 	current := shown.Version.GetMetadata()
 	if len(ownSessions) > 0 {
@@ -94,7 +94,7 @@ func (t *transaction) setFileMetadata(h *fileHandle, client Client, change Metad
 				b.metadata = changed
 			}
 			for _, s := range b.listDirtySessions() {
-				if !isSaving || s.client.isSameDevice(client) {
+				if !isSaving || s.client.IsSameDevice(client) {
 					s.times = withContentTimes(nil, immediate.applyTo(s.times))
 				}
 			}
@@ -136,7 +136,7 @@ func (t *transaction) setFileMetadata(h *fileHandle, client Client, change Metad
 func (n *node) listDirtySessions(client Client) (own []*session, hasOthers bool) {
 	for _, b := range n.branches {
 		for _, s := range b.listDirtySessions() {
-			if s.client.isSameDevice(client) {
+			if s.client.IsSameDevice(client) {
 				own = append(own, s)
 			} else {
 				hasOthers = true

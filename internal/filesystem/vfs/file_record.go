@@ -3,6 +3,7 @@ package vfs
 import (
 	"slices"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/storage/journal"
 	"sitefs/internal/storage/record"
 )
@@ -167,7 +168,7 @@ func (r *fileRecord) encode(facts fileFacts, formerPaths []formerPath, plannedSa
 		message.Known = describeKnownVersion(known)
 	}
 	if moved := facts.movedAside; moved != nil {
-		message.MovedAside = &record.MovedAside{Client: encodeClient(moved.client), DirectoryId: moved.directoryID, Name: moved.name, Unchanged: moved.unchanged}
+		message.MovedAside = &record.MovedAside{Client: localstate.EncodeClient(moved.client), DirectoryId: moved.directoryID, Name: moved.name, Unchanged: moved.unchanged}
 	}
 	for _, held := range heldVersions {
 		described := held.describe()

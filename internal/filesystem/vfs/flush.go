@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/platform"
@@ -169,11 +170,11 @@ func (c *commit) describeDraft(h *fileHandle, sealed *record.Version, changesDat
 	}
 	draft, client := c.draft, c.author.client
 	draft.Id = b.draftSeries.AssignSaveID(b.flushed.GetVersion(), platform.NewID(v.config.Runtime))
-	draft.Client, draft.Version = encodeClient(client), sealed
-	draft.Base, draft.WasBaseRecent, draft.IsNew = b.base.version, b.base.isRecent, b.isNew
+	draft.Client, draft.Version = localstate.EncodeClient(client), sealed
+	draft.Base, draft.WasBaseRecent, draft.IsNew = b.base.Version, b.base.IsRecent, b.isNew
 	draft.IsDataModified = draft.IsDataModified || changesData || b.isNew
 	// The save ID and time are fixed here, so that recovery repeats the same save.
-	sealed.SaveId, sealed.SaveTime = draft.Id, max(v.now().UnixNano(), b.base.version.GetSaveTime()+1)
+	sealed.SaveId, sealed.SaveTime = draft.Id, max(v.now().UnixNano(), b.base.Version.GetSaveTime()+1)
 	draft.EarlierSeriesIds = namespace.ListEarlierSeriesIDs(b.flushed, sealed)
 	draft.ReplacesFlushedData = b.flushed.GetIsDataModified() || b.flushed.GetReplacesFlushedData()
 	if !h.node.hasZeroHeader { // The database may have been closed since.
@@ -182,7 +183,7 @@ func (c *commit) describeDraft(h *fileHandle, sealed *record.Version, changesDat
 	b.planSave(sealed.SaveId, c.session)
 	sealed.User, sealed.Author = client.User, namespace.NewAuthor(client.User, client.GUID, v.config.Replica.Site())
 	if !draft.IsDataModified {
-		sealed.Author = namespace.GetAuthor(b.base.version)
+		sealed.Author = namespace.GetAuthor(b.base.Version)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/platform"
 	"sitefs/internal/storage/continuity"
 	"sitefs/internal/storage/journal"
@@ -132,7 +133,7 @@ func (h *fileHandle) gatherFacts() handleFacts {
 func (h *fileHandle) encodeRecord() journal.Record {
 	v, facts := h.volume, h.record.facts
 	message := &record.OpenHandle{
-		Id: v.assignID(&h.recoveryID), Epoch: h.record.epoch, Client: encodeClient(h.client), ServerRecord: h.record.serverRecord,
+		Id: v.assignID(&h.recoveryID), Epoch: h.record.epoch, Client: localstate.EncodeClient(h.client), ServerRecord: h.record.serverRecord,
 		FileId: h.node.record.id, Stream: facts.stream, JoinedSaveId: facts.joinedSaveID, CacheKey: facts.cacheKey[:], IsLost: facts.isLost,
 		CanWrite: facts.canWrite, HasWritten: facts.hasWritten, HasLocked: facts.hasLocked, KeepsWriteTime: facts.keepsWriteTime,
 		FollowsAllWrites: h.followsAllWrites, RepeatsTruncation: facts.repeatsTruncation, DeniesReaders: h.record.deniesReaders,
@@ -170,7 +171,7 @@ func (h *directoryHandle) StoreRecord(_ context.Context, serverRecord []byte) (e
 	}
 	needsStandby := h.record.epoch != 0
 	if v.setServerRecord(&h.record, serverRecord); serverRecord != nil {
-		message := &record.OpenHandle{Id: v.assignID(&h.recoveryID), Epoch: h.record.epoch, Client: encodeClient(h.client), ServerRecord: serverRecord, DirectoryId: &h.opened.Id}
+		message := &record.OpenHandle{Id: v.assignID(&h.recoveryID), Epoch: h.record.epoch, Client: localstate.EncodeClient(h.client), ServerRecord: serverRecord, DirectoryId: &h.opened.Id}
 		err = v.replaceRecords([]journal.Record{{Kind: journal.KindHandle, Data: record.Encode(message)}}, []*journal.ID{&h.record.journalID})
 	}
 	h.node.mu.Unlock()

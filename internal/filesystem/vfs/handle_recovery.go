@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
@@ -65,7 +66,7 @@ type recoveryState struct {
 
 // replayLatest visits the last record of kind with each ID, in the order of the first ones, and retires the others.
 func replayLatest[T any, P interface {
-	messagePointer[T]
+	localstate.MessagePointer[T]
 	GetId() uint64
 }](log *journal.Journal, kind journal.Kind, visit func(journal.ID, P)) error {
 	var journalIDs []journal.ID
@@ -177,7 +178,7 @@ func (v *Volume) reopenDirectory(recovered *recoveredHandle) {
 	_ = v.read(func(view *replica.View) error { // After an error the handle is lost.
 		directory, err := view.GetDirectory(view.ResolveDirectoryID(recovered.GetDirectoryId()))
 		if directory != nil {
-			h := v.newDirectoryHandle(decodeClient(recovered.Client), directory, "")
+			h := v.newDirectoryHandle(localstate.DecodeClient(recovered.Client), directory, "")
 			h.recoveryID, h.record = recovered.Id, recovered.getRecord()
 			recovered.handle, h.node.isReopened = h, true
 		}
@@ -244,7 +245,7 @@ func (v *Volume) retryAbandonment(file *recoveredFile, isReopened bool) error {
 
 // keepAbandonedWrites makes a cut-off save of log. Its ID depends only on the log, so that a repetition makes no second one.
 func (v *Volume) keepAbandonedWrites(file *recoveredFile, log *recoveredLog) error {
-	ctx, size, client := context.Background(), log.copy.Size(), decodeClient(log.Client)
+	ctx, size, client := context.Background(), log.copy.Size(), localstate.DecodeClient(log.Client)
 	// The record of a file ends only after its logs have, unless it is damaged.
 	wasSaved := file.journalID == 0 && len(v.config.Recovery.Journal.Damaged()) == 0
 	if size == 0 || file.IsDetached || wasSaved {
@@ -269,7 +270,7 @@ func (v *Volume) keepAbandonedWrites(file *recoveredFile, log *recoveredLog) err
 	version.SaveId, version.SaveTime = id, v.now().UnixNano()
 	version.User, version.Author = client.User, namespace.NewAuthor(client.User, client.GUID, v.config.Replica.Site())
 	return v.update(func(t *transaction) error {
-		existing, err := t.GetLocal(makeLocalKey(cutOffTable, id))
+		existing, err := t.GetLocal(localstate.MakeKey(localstate.CutOffTable, id))
 		if existing == nil && err == nil {
 			draft := &record.Draft{Id: id, DirectoryId: t.ResolveDirectoryID(cmp.Or(file.DirectoryId, namespace.RootID)), Version: version, Client: log.Client}
 			draft.Base, draft.WasTruncated = log.Base, log.HasEmptied && log.Stream == ""
@@ -287,7 +288,7 @@ func (v *Volume) TakeRecoveredHandles() (handles []RecoveredHandle, isComplete b
 	state.handles = nil
 	state.mu.Unlock()
 	for _, recovered := range taken {
-		next := RecoveredHandle{ServerRecord: recovered.ServerRecord, Client: decodeClient(recovered.Client), Handle: recovered.handle}
+		next := RecoveredHandle{ServerRecord: recovered.ServerRecord, Client: localstate.DecodeClient(recovered.Client), Handle: recovered.handle}
 		if h, isDirectory := recovered.handle.(*directoryHandle); isDirectory {
 			next.RestoreLock = h.LockRange
 		} else if h, isFile := recovered.handle.(*fileHandle); isFile {
@@ -320,9 +321,9 @@ func (h *fileHandle) readsOutdatedData() (isOutdated bool) {
 		case !namespace.IsLive(shown.Version):
 			isOutdated = own != nil || h.node.getDirtyBranch() == nil
 		case own != nil:
-			isOutdated = !h.volume.haveSameStreamData(own.version, shown.Version, h.stream)
+			isOutdated = !h.volume.haveSameStreamData(own.Version, shown.Version, h.stream)
 			if current := h.volume.findCurrentBranch(h.node, h.stream, shown.Version, false); current != nil && current != h.branch && current.flushed != nil {
-				isOutdated = isOutdated || !h.volume.haveSameStreamData(own.version, current.flushed.Version, h.stream)
+				isOutdated = isOutdated || !h.volume.haveSameStreamData(own.Version, current.flushed.Version, h.stream)
 			}
 		}
 		return err
@@ -358,7 +359,7 @@ func (v *Volume) resumePendingDelete(pending *record.Draft) (isOpen bool) {
 		case version.Name == "":
 			subject.pendingRemovalIDs[""] = pending.Id
 		default:
-			subject.pendingDeleteID, subject.deleter = pending.Id, new(decodeClient(pending.Client))
+			subject.pendingDeleteID, subject.deleter = pending.Id, new(localstate.DecodeClient(pending.Client))
 			subject.hasRefusedRecreate.Store(pending.IsRecreateRefused)
 			shown, _ := subject.lookup(view) // The delete meets the same error.
 			if hasWrittenUserStream(pending.Base, shown.Version) {

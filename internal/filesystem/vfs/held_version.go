@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/storage/record"
@@ -121,9 +122,9 @@ func (h *fileHandle) recordUnfinishedSave() {
 	if index < 0 || b.isNew || !h.isDataStream() {
 		return
 	}
-	replacesBytes := len(s.evidence.written.clip(namespace.DataSize(b.base.version))) > 0
+	replacesBytes := len(s.evidence.written.Clip(namespace.DataSize(b.base.Version))) > 0
 	if replacesBytes && s.unfinished.base == nil {
-		s.unfinished = unfinishedSave{writer: s.writers[index], base: b.base.version}
+		s.unfinished = unfinishedSave{writer: s.writers[index], base: b.base.Version}
 	}
 }
 
@@ -132,10 +133,10 @@ func (h *fileHandle) recordFlushedOverwrite() {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	s, b := h.session, h.branch
-	if !s.isOverwriter() || s.getFailure() != nil || b.isNew || s.unfinished.isOverwrite || !isRestorable(h.openedKey, namespace.DataSize(b.base.version)) {
+	if !s.isOverwriter() || s.getFailure() != nil || b.isNew || s.unfinished.isOverwrite || !isRestorable(h.openedKey, namespace.DataSize(b.base.Version)) {
 		return
 	}
-	s.unfinished = unfinishedSave{writer: s.writers[len(s.writers)-1], base: cmp.Or(s.unfinished.base, b.base.version), isOverwrite: true}
+	s.unfinished = unfinishedSave{writer: s.writers[len(s.writers)-1], base: cmp.Or(s.unfinished.base, b.base.Version), isOverwrite: true}
 }
 
 // finishSave goes with a flush or close of h, which saves all of its writes. It needs the operationLock, and not node.mu.
@@ -174,12 +175,12 @@ func (h *fileHandle) keepHeldVersions(ctx context.Context) error {
 }
 
 func (held heldVersion) describe() *record.HeldVersion {
-	return &record.HeldVersion{Client: encodeClient(held.session.client), Stream: held.session.stream.name, Version: held.version, Cause: held.cause}
+	return &record.HeldVersion{Client: localstate.EncodeClient(held.session.client), Stream: held.session.stream.name, Version: held.version, Cause: held.cause}
 }
 
 // keepHeldVersion needs no lock of a node.
 func (t *transaction) keepHeldVersion(directoryID uint64, name string, held *record.HeldVersion) error {
-	replaced := replacement{client: decodeClient(held.Client), directoryID: directoryID, version: namespace.CopyVersion(held.Version)}
+	replaced := replacement{client: localstate.DecodeClient(held.Client), directoryID: directoryID, version: namespace.CopyVersion(held.Version)}
 	if replaced.version.Name = name; replaced.version.Site == "" {
 		replaced.version.Site = t.volume.config.Replica.Site()
 	}

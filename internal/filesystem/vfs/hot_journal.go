@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
@@ -42,7 +43,7 @@ const (
 )
 
 func makeHotJournalKey(database namespace.Key) []byte {
-	return makeLocalKey(hotJournalTable, database.DirectoryID, database.Name)
+	return localstate.MakeKey(hotJournalTable, database.DirectoryID, database.Name)
 }
 
 func getDatabaseKey(journal namespace.Key) namespace.Key {
@@ -69,7 +70,7 @@ func (v *Volume) listDatabaseDataIDs(file *node, client Client) (dataIDs []uint6
 	defer database.mu.Unlock()
 	for _, h := range database.handles {
 		if h.canWrite && h.client == client && h.branch != nil {
-			dataIDs = append(dataIDs, namespace.GetDataID(h.branch.base.version))
+			dataIDs = append(dataIDs, namespace.GetDataID(h.branch.base.Version))
 		}
 	}
 	return slices.Compact(dataIDs)
@@ -96,7 +97,7 @@ func (h *fileHandle) renewJournalDraft(ctx context.Context) {
 // trackHotJournal runs when draft becomes the version saved at key.
 func (t *transaction) trackHotJournal(key namespace.Key, draft *record.Draft, saved *record.Version) error {
 	if _, isDatabase := t.volume.hotJournals.databaseKeys.Load(key); isDatabase && draft.IsDataModified {
-		tracked, err := getRecord[record.HotJournal](t.View, makeHotJournalKey(key))
+		tracked, err := localstate.Get[record.HotJournal](t.View, makeHotJournalKey(key))
 		if tracked == nil {
 			return err
 		}
@@ -109,14 +110,14 @@ func (t *transaction) trackHotJournal(key namespace.Key, draft *record.Draft, sa
 	}
 	database := getDatabaseKey(key)
 	if len(draft.DatabaseDataIds) == 0 { // It may continue a journal that was published while its handle stayed open.
-		tracked, err := getRecord[record.HotJournal](t.View, makeHotJournalKey(database))
+		tracked, err := localstate.Get[record.HotJournal](t.View, makeHotJournalKey(database))
 		if tracked != nil && tracked.DataId == namespace.GetDataID(draft.Base) {
 			tracked.DataId = namespace.GetDataID(saved)
 			t.putHotJournal(database, tracked)
 		}
 		return err
 	}
-	state, err := getNameState(t.View, database)
+	state, err := localstate.GetNameState(t.View, database)
 	if err != nil {
 		return err
 	}
@@ -130,7 +131,7 @@ func (t *transaction) trackHotJournal(key namespace.Key, draft *record.Draft, sa
 }
 
 func (t *transaction) putHotJournal(database namespace.Key, tracked *record.HotJournal) {
-	t.putRecord(makeHotJournalKey(database), tracked)
+	t.PutRecord(makeHotJournalKey(database), tracked)
 	t.onCommit(func() { t.volume.hotJournals.addDatabase(database) })
 }
 
@@ -141,7 +142,9 @@ func (j *hotJournalTracker) addDatabase(key namespace.Key) {
 
 func (v *Volume) loadHotJournals() error {
 	return v.read(func(view *replica.View) error {
-		return scanRecords(view, []byte{hotJournalTable}, func(localKey []byte, _ *record.HotJournal) { v.hotJournals.addDatabase(parseNameKey(localKey)) })
+		return localstate.Scan(view, []byte{hotJournalTable}, func(localKey []byte, _ *record.HotJournal) {
+			v.hotJournals.addDatabase(localstate.ParseNameKey(localKey))
+		})
 	})
 }
 
@@ -159,14 +162,14 @@ func (v *Volume) scheduleHotJournalChecks(events []replica.Event) {
 
 func (v *Volume) listHotJournalDatabases() (keys []namespace.Key) {
 	_ = v.read(func(view *replica.View) error { // The next event of each database repeats its check.
-		return scanRecords(view, []byte{hotJournalTable}, func(localKey []byte, _ *record.HotJournal) { keys = append(keys, parseNameKey(localKey)) })
+		return localstate.Scan(view, []byte{hotJournalTable}, func(localKey []byte, _ *record.HotJournal) { keys = append(keys, localstate.ParseNameKey(localKey)) })
 	})
 	return keys
 }
 
 // classifyHotJournal returns the state and the version of the tracked journal of the database at key.
 func (v *Volume) classifyHotJournal(view *replica.View, key namespace.Key) (hotJournalState, *record.Version, error) {
-	tracked, err := getRecord[record.HotJournal](view, makeHotJournalKey(key))
+	tracked, err := localstate.Get[record.HotJournal](view, makeHotJournalKey(key))
 	if tracked == nil {
 		return hotJournalAbsent, nil, err
 	}
@@ -178,7 +181,7 @@ func (v *Volume) classifyHotJournal(view *replica.View, key namespace.Key) (hotJ
 	if err != nil {
 		return hotJournalAbsent, nil, err
 	}
-	nameState, stateErr := getNameState(view, key)
+	nameState, stateErr := localstate.GetNameState(view, key)
 	journalEntry, entryErr := view.GetEntry(getJournalKey(key))
 	databaseEntry, databaseErr := view.GetEntry(key)
 	if err := errors.Join(stateErr, entryErr, databaseErr); err != nil {

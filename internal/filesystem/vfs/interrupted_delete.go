@@ -3,6 +3,7 @@ package vfs
 import (
 	"slices"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -12,7 +13,7 @@ import (
 // must stand. So the next start reports the deletes that were within their savestep.RecreateTimeout.
 
 func makeRecentDeleteKey(key namespace.Key) []byte {
-	return makeLocalKey(recentDeleteTable, key.DirectoryID, key.Name)
+	return localstate.MakeKey(localstate.RecentDeleteTable, key.DirectoryID, key.Name)
 }
 
 // recordRecentDelete runs when client deletes version. A device that has never used the file is not saving it.
@@ -20,10 +21,10 @@ func (t *transaction) recordRecentDelete(client Client, key namespace.Key, versi
 	if !isRestorable(key, namespace.DataSize(version)) || version.ConflictOf != "" {
 		return nil
 	}
-	own, err := t.volume.getOwnRecord(t.View, key, client)
+	own, err := t.volume.localState.GetLoadRecord(t.View, key, client)
 	if own != nil && !own.IsRenamedAside {
 		deleted := &record.RecentDelete{Name: version.Name, User: client.User, DataId: namespace.GetDataID(version)}
-		t.putRecord(makeRecentDeleteKey(key), deleted)
+		t.PutRecord(makeRecentDeleteKey(key), deleted)
 		t.onCommit(func() { t.volume.deletedFiles.setLastDelete(client, lastDelete{key, deleted, t.volume.now()}) })
 	}
 	return err
@@ -32,7 +33,7 @@ func (t *transaction) recordRecentDelete(client Client, key namespace.Key, versi
 // forgetRecentDelete runs savestep.RecreateTimeout after the delete of version.
 func (v *Volume) forgetRecentDelete(key namespace.Key, version *record.Version) {
 	v.updateRecordsIn(key.DirectoryID, func(t *transaction) error {
-		deleted, err := getRecord[record.RecentDelete](t.View, makeRecentDeleteKey(key))
+		deleted, err := localstate.Get[record.RecentDelete](t.View, makeRecentDeleteKey(key))
 		if deleted.GetDataId() == namespace.GetDataID(version) {
 			t.PutLocal(makeRecentDeleteKey(key), nil)
 		}
@@ -45,14 +46,14 @@ func (v *Volume) reportRecentDeletes() error {
 	var localKeys [][]byte
 	var deletes []*record.RecentDelete
 	err := v.read(func(view *replica.View) error {
-		return scanRecords(view, []byte{recentDeleteTable}, func(localKey []byte, deleted *record.RecentDelete) {
+		return localstate.Scan(view, []byte{localstate.RecentDeleteTable}, func(localKey []byte, deleted *record.RecentDelete) {
 			localKeys, deletes = append(localKeys, slices.Clone(localKey)), append(deletes, deleted)
 		})
 	})
 	for index, deleted := range deletes {
 		v.updateRecords(func(t *transaction) error {
 			t.PutLocal(localKeys[index], nil)
-			return t.reportInterruptedDelete(parseNameKey(localKeys[index]), deleted, "the gateway stopped")
+			return t.reportInterruptedDelete(localstate.ParseNameKey(localKeys[index]), deleted, "the gateway stopped")
 		})
 	}
 	return err

@@ -24,7 +24,7 @@ func (h *fileHandle) ReportInterruptedOverwrite(ctx context.Context) error {
 			h.node.mu.Unlock()
 			return nil
 		}
-		held := heldVersion{s, cmp.Or(s.unfinished.base, b.base.version), record.HeldVersion_CAUSE_OTHER_CLOSE}
+		held := heldVersion{s, cmp.Or(s.unfinished.base, b.base.Version), record.HeldVersion_CAUSE_OTHER_CLOSE}
 		size := namespace.DataSize(held.version)
 		mayBeIncomplete := isRestorable(h.openedKey, size) && (s.state.HasHole() || s.state.GetContentSize() < size)
 		h.node.mu.Unlock()

@@ -10,7 +10,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
@@ -29,7 +31,7 @@ const lateRebaseFetchTimeout = 10 * time.Minute
 func (check *saveCheck) followsViewCopy() bool {
 	loaded := check.found.Record
 	return loaded.GetViewCopyLineId() != 0 && check.found.isLocalAndOwn() && check.evidence.KeepsOtherBytes &&
-		loaded.UnloadedDataId == namespace.GetDataID(check.replaced.version)
+		loaded.UnloadedDataId == namespace.GetDataID(check.replaced.Version)
 }
 
 // continuesViewCopy reports whether the writes of check belong in that copy. After a read they may build on the shown version.
@@ -51,7 +53,7 @@ func (t *transaction) continueViewCopy(check *saveCheck) {
 	if !isKnown {
 		return
 	}
-	patch.written = joinRanges(patch.written, decodeRanges(earlier.Ranges)).clip(min(patch.size, patch.saved.size))
+	patch.written = byterange.Join(patch.written, byterange.Decode(earlier.Ranges)).Clip(min(patch.size, patch.saved.size))
 	patch.view.layers = patch.view.layers[:last]
 	t.scheduleLateRebase(check, patch)
 }
@@ -72,8 +74,8 @@ func (t *transaction) scheduleLateRebase(check *saveCheck, patch patchedView) {
 	// The copy of the colleague's version, which an earlier patch has made, may have been deleted since.
 	mayTakeName = mayTakeName && patch.size <= patch.saved.size && !check.followsViewCopy()
 	t.putReview(&record.SaveReview{
-		SaveId: version.SaveId, DirectoryId: check.key.DirectoryID, Client: encodeClient(check.client), Saved: version, Replaced: check.replaced.version,
-		AwaitsRecords: true, Rebase: &record.LateRebase{View: view, WrittenRanges: encodeRanges(patch.written), Size: patch.size, MayTakeName: mayTakeName},
+		SaveId: version.SaveId, DirectoryId: check.key.DirectoryID, Client: localstate.EncodeClient(check.client), Saved: version, Replaced: check.replaced.Version,
+		AwaitsRecords: true, Rebase: &record.LateRebase{View: view, WrittenRanges: byterange.Encode(patch.written), Size: patch.size, MayTakeName: mayTakeName},
 	})
 }
 
@@ -96,7 +98,7 @@ func (v *Volume) runLateRebase(ctx context.Context, review *record.SaveReview) e
 		if t.removeReview(review); content == nil {
 			return nil
 		}
-		kept := replacement{client: decodeClient(review.Client), version: proto.CloneOf(review.Saved), kind: replacesState}
+		kept := replacement{client: localstate.DecodeClient(review.Client), version: proto.CloneOf(review.Saved), kind: replacesState}
 		if kept.version.Content = content; takesName {
 			if isSaved, err := t.replaceMix(review, kept.version); isSaved || err != nil {
 				return err
@@ -111,14 +113,14 @@ func (v *Volume) runLateRebase(ctx context.Context, review *record.SaveReview) e
 
 // replaceMix saves document at the name of review, if that still shows the result of its patch and is not open.
 func (t *transaction) replaceMix(review *record.SaveReview, document *record.Version) (isSaved bool, err error) {
-	v, client, key := t.volume, decodeClient(review.Client), namespace.NewKey(t.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)
+	v, client, key := t.volume, localstate.DecodeClient(review.Client), namespace.NewKey(t.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)
 	shown, lookupErr := t.Lookup(key)
-	own, recordErr := v.getOwnRecord(t.View, key, client)
+	own, recordErr := v.localState.GetLoadRecord(t.View, key, client)
 	isMixShown := namespace.IsLive(shown.Version) && own.GetViewCopyLineId() == document.LineId && own.UnloadedDataId == shown.Version.SaveId
 	if err = errors.Join(lookupErr, recordErr); err != nil || !isMixShown || len(v.listFiles(key)) > 0 {
 		return false, err
 	}
-	state, err := getNameState(t.View, key)
+	state, err := localstate.GetNameState(t.View, key)
 	if err != nil {
 		return false, err
 	}
@@ -127,7 +129,7 @@ func (t *transaction) replaceMix(review *record.SaveReview, document *record.Ver
 		return false, err
 	}
 	state.LocalSaveId, state.LocalSaveTime = document.SaveId, document.SaveTime
-	t.putNameState(key, state)
+	t.PutNameState(key, state)
 	t.onCommit(func() { v.config.Pins.RecordChange(key) })
 	t.emit(Event{Kind: EventModified, Path: t.GetChildPath(key.DirectoryID, document.Name), HasNewData: true})
 	loaded := newLoadRecord(state.Served)
@@ -142,19 +144,19 @@ func (v *Volume) sealLateRebase(ctx context.Context, review *record.SaveReview) 
 	var own *record.LoadRecord
 	if err = v.read(func(view *replica.View) (err error) {
 		key = namespace.NewKey(view.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)
-		own, err = v.getOwnRecord(view, key, decodeClient(review.Client))
+		own, err = v.localState.GetLoadRecord(view, key, localstate.DecodeClient(review.Client))
 		return err
 	}); err != nil || conflict.IsLaterInLine(own.GetViewCopyLineId(), review.Saved.LineId) {
 		return nil, false, err // The review of a later patch has these writes too.
 	}
 	rebase := review.Rebase
-	patch := patchedView{deviceView{getLoadedData(rebase.View), rebase.View.GetLayers()}, getData(review.Saved), decodeRanges(rebase.WrittenRanges), rebase.Size}
+	patch := patchedView{deviceView{getLoadedData(rebase.View), rebase.View.GetLayers()}, getData(review.Saved), byterange.Decode(rebase.WrittenRanges), rebase.Size}
 	var isGuess bool
 	patch.view.loaded.content = v.config.Cache.ResolveAlias(patch.view.loaded.content)
 	if patch.view.loaded, isGuess, err = v.locateOlder(ctx, key, patch.view.loaded, review.Replaced); err == nil && isGuess {
 		err = errors.New("several stored versions fit the load record")
 	}
-	patch.view.visitSources(patch.written.listGaps(0, patch.size), func(source contentPrefix, _ byteRange) {
+	patch.view.visitSources(patch.written.ListGaps(0, patch.size), func(source contentPrefix, _ byterange.Range) {
 		if err == nil && source.isKnown() {
 			err = v.fetchRebaseSource(ctx, source.content)
 		}

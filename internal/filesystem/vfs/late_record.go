@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -28,9 +29,9 @@ func (v *Volume) addLateRecord(first, late *record.LoadRecord) *record.LoadRecor
 
 // amendFirstRead applies addLateRecord to the local record of client at key.
 func (t *transaction) amendFirstRead(key namespace.Key, client Client, late *record.LoadRecord) error {
-	own, err := t.volume.getOwnRecord(t.View, key, client)
+	own, err := t.volume.localState.GetLoadRecord(t.View, key, client)
 	if amended := t.volume.addLateRecord(own, late); amended != nil {
-		t.putRecord(makeLoadKey(key, client), amended)
+		t.PutRecord(localstate.MakeLoadKey(key, client), amended)
 	}
 	return err
 }
@@ -42,7 +43,7 @@ func (r deviceRecord) reliesOnFirstRead() bool {
 
 // dependsOnLateRecord reports whether a late record could change the verdict on the save.
 func (check *saveCheck) dependsOnLateRecord() bool {
-	return check.found.reliesOnFirstRead() && !isWrittenBy(check.replaced.version, check.client) &&
+	return check.found.reliesOnFirstRead() && !localstate.IsWrittenBy(check.replaced.Version, check.client) &&
 		check.decideWithRecord(conflict.RecordBoth) != conflict.VerdictCurrent
 }
 
@@ -73,11 +74,11 @@ func (v *Volume) resolveLateReview(ctx context.Context, review *record.SaveRevie
 // amendPartialSave adds the previous version of amended, the record that review was judged by, to the record of the device's
 // last save. Its editor may yet write the rest of that version.
 func (t *transaction) amendPartialSave(review *record.SaveReview, amended *record.LoadRecord) error {
-	key, client := namespace.NewKey(t.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name), decodeClient(review.Client)
-	own, err := getRecord[record.LoadRecord](t.View, makeLoadKey(key, client))
+	key, client := namespace.NewKey(t.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name), localstate.DecodeClient(review.Client)
+	own, err := localstate.Get[record.LoadRecord](t.View, localstate.MakeLoadKey(key, client))
 	if isRecordOfWholeSave(own) {
 		own.Previous, own.PreviousStreamBytes, own.UnloadedDataId, own.HasLayers = amended.Previous, amended.PreviousStreamBytes, getRecordDataID(own), true
-		t.putRecord(makeLoadKey(key, client), own)
+		t.PutRecord(localstate.MakeLoadKey(key, client), own)
 	}
 	return err
 }

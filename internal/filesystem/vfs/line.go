@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/replication/replica"
@@ -72,7 +73,7 @@ func (n *node) isOpenInCreator(client Client) bool {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.wasCreated && h.stream == "" && h.client.isSameDevice(client) })
+	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.wasCreated && h.stream == "" && h.client.IsSameDevice(client) })
 }
 
 // mayStartNewFile reports whether the name was vacated by something other than a step of this save.
@@ -84,7 +85,7 @@ func (t *transaction) mayStartNewFile(check *saveCheck) bool {
 	if destination := tombstone.MovedTo; destination != nil && savestep.IsRenameAway(t, check.key, namespace.GetNameKey(destination)) {
 		return true
 	}
-	return !isWrittenBy(tombstone, check.client)
+	return !localstate.IsWrittenBy(tombstone, check.client)
 }
 
 // continueLine returns the Version.line_id of a save in the visit visitID, if any, or 0 if it starts a line.
@@ -106,7 +107,7 @@ func (t *transaction) continueLine(check *saveCheck, visitID int64) uint64 {
 	} else if check.evidence.Handle == conflict.HandleOutdated {
 		continuesPrevious = !check.draft.IsNew && t.volume.namesVersion(previous, check.draft.Base)
 	}
-	hasForked := hasDiverged && conflict.IsLaterInLine(namespace.GetLineID(check.replaced.version), previous.LineId)
+	hasForked := hasDiverged && conflict.IsLaterInLine(namespace.GetLineID(check.replaced.Version), previous.LineId)
 	wasWrittenEarlier := check.draft == nil && check.sourceRecord.Record.Time < previous.Time
 	if !continuesPrevious || hasForked || wasWrittenEarlier {
 		return 0
@@ -130,7 +131,7 @@ func (h *fileHandle) endLineAfterSharedRead() error {
 	}
 	var own *record.LoadRecord
 	err := h.volume.readNode(h.node, func(view *replica.View) (err error) {
-		own, err = getSharedRecord[record.LoadRecord](h.volume, view, makeLoadKey(h.node.getKey(view), h.client))
+		own, err = localstate.GetShared[record.LoadRecord](h.volume.localState, view, localstate.MakeLoadKey(h.node.getKey(view), h.client))
 		return err
 	})
 	if own.GetLineId() != 0 {
@@ -150,10 +151,10 @@ func (t *transaction) endRenamedLines(user string, source, destination namespace
 }
 
 func (t *transaction) endLines(key namespace.Key, user string, isSelected func(lineID uint64) bool) error {
-	return scanRecords(t.View, makeUserPrefix(key, user), func(localKey []byte, loaded *record.LoadRecord) {
+	return localstate.Scan(t.View, localstate.MakeUserPrefix(key, user), func(localKey []byte, loaded *record.LoadRecord) {
 		if isSelected(loaded.LineId) {
 			loaded.LineId = 0
-			t.putRecord(slices.Clone(localKey), loaded)
+			t.PutRecord(slices.Clone(localKey), loaded)
 		}
 	})
 }

@@ -11,7 +11,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -26,7 +28,7 @@ type readProgress struct {
 	// saveID is the version that the next fields describe. A shared working copy moves on to later ones.
 	saveID uint64
 	// ranges stops growing once no read can change the records, and delivered does not.
-	ranges, delivered rangeSet
+	ranges, delivered byterange.Set
 	// nextCheckBytes is the size of ranges at which a read can next change the records.
 	nextCheckBytes      int64
 	followsNotification bool
@@ -63,11 +65,11 @@ func (h *fileHandle) trackRead(ctx context.Context, offset, length int64) error 
 	file := h.node
 	file.mu.Lock()
 	defer file.mu.Unlock()
-	if h.reads.saveID == source.version.SaveId {
+	if h.reads.saveID == source.Version.SaveId {
 		h.reads.nextCheckBytes = plan.nextCheckBytes
 	}
 	file.partialReaders = slices.DeleteFunc(file.partialReaders, func(other *fileHandle) bool { return other.client == h.client && other != h })
-	isPartial := readBytes < conflict.GetLoadBytes(namespace.DataSize(source.version), 0)
+	isPartial := readBytes < conflict.GetLoadBytes(namespace.DataSize(source.Version), 0)
 	if plan.isLargestRead && isPartial && !h.isClosed {
 		file.partialReaders = append(file.partialReaders, h)
 	}
@@ -76,29 +78,29 @@ func (h *fileHandle) trackRead(ctx context.Context, offset, length int64) error 
 
 // countRead returns the version that the handle reads and how much of it, or nil if the read cannot
 // change the records.
-func (h *fileHandle) countRead(offset, length int64) (source *snapshot, readBytes int64) {
+func (h *fileHandle) countRead(offset, length int64) (source *localstate.Snapshot, readBytes int64) {
 	file, progress := h.node, &h.reads
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	source = h.getSnapshot()
-	if h.stream != "" || length == 0 && namespace.DataSize(source.version) > 0 {
+	if h.stream != "" || length == 0 && namespace.DataSize(source.Version) > 0 {
 		return nil, 0
 	}
 	source, ranges := h.attributeRead(source, offset, length)
 	if len(ranges) == 0 {
 		return nil, 0
 	}
-	size := namespace.DataSize(source.version)
-	if progress.saveID != source.version.SaveId || !progress.hasStarted {
-		*progress = readProgress{hasStarted: true, saveID: source.version.SaveId, readerID: h.volume.lastReaderID.Add(1)}
+	size := namespace.DataSize(source.Version)
+	if progress.saveID != source.Version.SaveId || !progress.hasStarted {
+		*progress = readProgress{hasStarted: true, saveID: source.Version.SaveId, readerID: h.volume.lastReaderID.Add(1)}
 	}
 	if progress.nextCheckBytes > size && !slices.Contains(file.partialReaders, h) {
 		return nil, 0
 	}
 	for _, read := range ranges {
-		progress.ranges.add(read.start, read.end)
+		progress.ranges.Add(read.Start, read.End)
 	}
-	if readBytes = progress.ranges.countBytes(); readBytes >= conflict.GetLoadBytes(size, 0) {
+	if readBytes = progress.ranges.CountBytes(); readBytes >= conflict.GetLoadBytes(size, 0) {
 		h.endPartialRead()
 	}
 	if readBytes < progress.nextCheckBytes {
@@ -119,14 +121,14 @@ func (h *fileHandle) endPartialRead() (wasPartialReader bool) {
 func (h *fileHandle) recordPartialRead() {
 	h.recordUnloadedRanges()
 	h.node.mu.Lock()
-	wasPartialReader, saveID, readBytes := h.endPartialRead(), h.reads.saveID, h.reads.ranges.countBytes()
+	wasPartialReader, saveID, readBytes := h.endPartialRead(), h.reads.saveID, h.reads.ranges.CountBytes()
 	h.node.mu.Unlock()
 	if !wasPartialReader {
 		return
 	}
 	h.updateRecords(func(t *transaction) error {
 		key := h.node.getKey(t.View)
-		loaded, err := getRecord[record.LoadRecord](t.View, makeLoadKey(key, h.client))
+		loaded, err := localstate.Get[record.LoadRecord](t.View, localstate.MakeLoadKey(key, h.client))
 		if loaded == nil || loaded.SaveId != saveID {
 			return err
 		}
@@ -153,7 +155,7 @@ type readPlan struct {
 }
 
 // recordRead returns the plan that it has carried out for the file's current name.
-func (h *fileHandle) recordRead(ctx context.Context, source *snapshot, readBytes int64) (plan readPlan, err error) {
+func (h *fileHandle) recordRead(ctx context.Context, source *localstate.Snapshot, readBytes int64) (plan readPlan, err error) {
 	v := h.volume
 	var wasRenamed bool
 	err = v.readNode(h.node, func(view *replica.View) (err error) {
@@ -168,7 +170,7 @@ func (h *fileHandle) recordRead(ctx context.Context, source *snapshot, readBytes
 		h.updateRecords(func(t *transaction) error {
 			// The search for an inherited record is repeated under the exclusive lock only after a race.
 			key := h.node.getKey(t.View)
-			encoded, err := t.GetLocal(makeLoadKey(key, h.client))
+			encoded, err := t.GetLocal(localstate.MakeLoadKey(key, h.client))
 			if err == nil && (key != plan.key || !bytes.Equal(encoded, plan.encodedRecord)) {
 				plan, err = h.planRead(t.View, key, source, readBytes)
 			}
@@ -189,7 +191,7 @@ func (t *transaction) applyReadPlan(client Client, plan readPlan) error {
 		return nil
 	}
 	if plan.countsLoad {
-		t.putRecord(makeLoadKey(plan.key, client), plan.loaded)
+		t.PutRecord(localstate.MakeLoadKey(plan.key, client), plan.loaded)
 		return nil
 	}
 	if plan.bindsLock {
@@ -201,12 +203,12 @@ func (t *transaction) applyReadPlan(client Client, plan readPlan) error {
 // recordOpenedName covers the name that h was opened by, if the file has another now. A colleague's
 // save renames the file aside, and the client will still save to the opened name. It brings the next check of
 // current, the plan for the other name, forward if the opened name needs it.
-func (t *transaction) recordOpenedName(h *fileHandle, source *snapshot, readBytes int64, current *readPlan) error {
+func (t *transaction) recordOpenedName(h *fileHandle, source *localstate.Snapshot, readBytes int64, current *readPlan) error {
 	key := h.getOpenedKey(t.View)
 	h.node.mu.Lock()
 	source = cmp.Or(h.beforeRename, source)
 	h.node.mu.Unlock()
-	if key == h.node.getKey(t.View) || source.version == nil {
+	if key == h.node.getKey(t.View) || source.Version == nil {
 		return nil
 	}
 	plan, err := h.planRead(t.View, key, source, readBytes)
@@ -217,22 +219,22 @@ func (t *transaction) recordOpenedName(h *fileHandle, source *snapshot, readByte
 	return t.applyReadPlan(h.client, plan)
 }
 
-func (h *fileHandle) planRead(view *replica.View, key namespace.Key, source *snapshot, readBytes int64) (readPlan, error) {
+func (h *fileHandle) planRead(view *replica.View, key namespace.Key, source *localstate.Snapshot, readBytes int64) (readPlan, error) {
 	plan := readPlan{key: key, nextCheckBytes: math.MaxInt64}
-	if view.IsDisposable(key, source.version) {
+	if view.IsDisposable(key, source.Version) {
 		return plan, nil
 	}
 	found, err := h.volume.findRecord(view, key, h.client, source)
 	if err != nil {
 		return plan, err
 	}
-	if plan.loaded, err = h.volume.inheritRecordOfFormerName(view, key, h.client, source.version, &found, true); err != nil {
+	if plan.loaded, err = h.volume.inheritRecordOfFormerName(view, key, h.client, source.Version, &found, true); err != nil {
 		return plan, err
 	}
 	// The record of the version served shares this sync, and so does a colleague's save, which is visible
 	// before it is durable. A device that lost its own record would later inherit a newer one.
-	plan.needsSync = !found.isLocalAndOwn() || found.Record.GetSaveId() != source.version.SaveId ||
-		source.withheld != nil && found.Record.GetWithheldDataId() != namespace.GetDataID(source.withheld)
+	plan.needsSync = !found.isLocalAndOwn() || found.Record.GetSaveId() != source.Version.SaveId ||
+		source.Withheld != nil && found.Record.GetWithheldDataId() != namespace.GetDataID(source.Withheld)
 	plan.bindsLock = h.volume.describeLockAtRead(key, h.client, source) == conflict.LockCurrent
 	if found.NamesCurrentVersion {
 		h.planRepeatedRead(&plan, found, source, readBytes)
@@ -245,30 +247,30 @@ func (h *fileHandle) planRead(view *replica.View, key namespace.Key, source *sna
 	if plan.isLargestRead {
 		plan.loaded.ReaderId = h.getReaderID()
 	}
-	if source.withheld != nil {
-		plan.loaded.WithheldDataId = namespace.GetDataID(source.withheld)
+	if source.Withheld != nil {
+		plan.loaded.WithheldDataId = namespace.GetDataID(source.Withheld)
 		plan.loaded.WithheldTime = h.volume.now().UnixNano()
 	}
-	plan.encodedRecord, err = view.GetLocal(makeLoadKey(key, h.client))
+	plan.encodedRecord, err = view.GetLocal(localstate.MakeLoadKey(key, h.client))
 	return plan, err
 }
 
 // planRepeatedRead handles a read of the data that found names. Most need no write.
-func (h *fileHandle) planRepeatedRead(plan *readPlan, found deviceRecord, source *snapshot, readBytes int64) {
+func (h *fileHandle) planRepeatedRead(plan *readPlan, found deviceRecord, source *localstate.Snapshot, readBytes int64) {
 	if partialBytes := found.Record.PartialBytes; partialBytes >= max(1, readBytes) {
 		plan.nextCheckBytes = partialBytes + 1
 	} else {
 		plan.isLargestRead = partialBytes != 0
 	}
-	needsRenewal := !found.isLocalAndOwn() || source.withheld != nil || h.volume.getAge(found.Record.Time) > refreshInterval
+	needsRenewal := !found.isLocalAndOwn() || source.Withheld != nil || h.volume.getAge(found.Record.Time) > localstate.RefreshInterval
 	if plan.needsSync || plan.isLargestRead || plan.bindsLock || needsRenewal {
 		loaded := proto.CloneOf(found.Record)
 		if plan.isLargestRead {
 			loaded.PartialBytes, loaded.UnloadedRanges = 0, nil
 		}
-		loaded.SaveId = source.version.SaveId
-		loaded.DataId = source.version.DataId
-		loaded.SaveTime = source.version.SaveTime
+		loaded.SaveId = source.Version.SaveId
+		loaded.DataId = source.Version.DataId
+		loaded.SaveTime = source.Version.SaveTime
 		if !found.IsSameDevice {
 			loaded.LineId = 0
 		}
@@ -280,12 +282,12 @@ func (h *fileHandle) planRepeatedRead(plan *readPlan, found deviceRecord, source
 }
 
 // planRepeatedLoad notices that a second handle loads the version that own names. It may be another program's.
-func (h *fileHandle) planRepeatedLoad(plan *readPlan, own *record.LoadRecord, source *snapshot, readBytes int64) {
+func (h *fileHandle) planRepeatedLoad(plan *readPlan, own *record.LoadRecord, source *localstate.Snapshot, readBytes int64) {
 	readerID := h.getReaderID()
 	if own.IsLoadedTwice || own.ReaderId == readerID {
 		return
 	}
-	if loadBytes := conflict.GetLoadBytes(namespace.DataSize(source.version), 0); readBytes < loadBytes {
+	if loadBytes := conflict.GetLoadBytes(namespace.DataSize(source.Version), 0); readBytes < loadBytes {
 		plan.nextCheckBytes = loadBytes
 		return
 	}
@@ -293,7 +295,7 @@ func (h *fileHandle) planRepeatedLoad(plan *readPlan, own *record.LoadRecord, so
 		plan.loaded, plan.countsLoad = proto.CloneOf(own), true
 	}
 	if isOfOnlyLoad(own) && len(own.UnloadedRanges) == 0 && h.node.hasOpenReader(own.ReaderId) { // Each close subtracts its reads.
-		plan.loaded.UnloadedRanges = encodeRecordedRanges(listPartialReads(own, source.version).listGaps(0, namespace.DataSize(source.version)))
+		plan.loaded.UnloadedRanges = encodeRecordedRanges(listPartialReads(own, source.Version).ListGaps(0, namespace.DataSize(source.Version)))
 	}
 	plan.loaded.IsLoadedTwice, plan.loaded.ReaderId = own.ReaderId != 0, readerID
 }
@@ -305,11 +307,11 @@ func (h *fileHandle) getReaderID() uint64 {
 }
 
 // planFirstRead handles a read of a version that found does not name.
-func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found deviceRecord, source *snapshot, readBytes int64) error {
-	precedesRecord := source.version.SaveTime < found.Record.GetSaveTime()
+func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found deviceRecord, source *localstate.Snapshot, readBytes int64) error {
+	precedesRecord := source.Version.SaveTime < found.Record.GetSaveTime()
 	if found.Record == nil && found.state != conflict.RecordLost || precedesRecord && !found.IsSameDevice {
 		// Any read makes a first record, and another device's newer one says nothing about this device.
-		plan.loaded = newLoadRecord(source.version)
+		plan.loaded = newLoadRecord(source.Version)
 		plan.isLargestRead, plan.loaded.IsFirstRead = true, true
 		if h.followsNotification(view, source) {
 			setPrevious(plan.loaded, nil) // It does not show that the user has seen the version.
@@ -319,7 +321,7 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 		return err
 	}
 	if precedesRecord { // A slow reader of an old version does not move the record back.
-		if shown, err := view.Lookup(plan.key); err != nil || shown.Version.GetSaveId() != source.version.SaveId {
+		if shown, err := view.Lookup(plan.key); err != nil || shown.Version.GetSaveId() != source.Version.SaveId {
 			if found.Record.LineId != 0 { // The next save may continue what it reads.
 				plan.loaded = proto.CloneOf(found.Record)
 				plan.loaded.LineId = 0
@@ -327,34 +329,34 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 			return err
 		}
 	}
-	loadBytes := conflict.GetLoadBytes(namespace.DataSize(source.version), found.Record.GetPartialBytes())
+	loadBytes := conflict.GetLoadBytes(namespace.DataSize(source.Version), found.Record.GetPartialBytes())
 	evidence := conflict.ReadEvidence{
 		IsLoad:              readBytes >= loadBytes,
 		Lock:                h.volume.describeLockAtRead(plan.key, h.client, source),
 		HoldsOtherVersion:   h.holdsOtherVersion(h.node, source),
 		FollowsNotification: h.followsNotification(view, source),
-		WasWithheld:         found.IsSameDevice && found.Record.WithheldDataId == namespace.GetDataID(source.version),
+		WasWithheld:         found.IsSameDevice && found.Record.WithheldDataId == namespace.GetDataID(source.Version),
 		ReopenDelay:         h.openTime.Sub(time.Unix(0, found.Record.GetWithheldTime())),
 	}
 	switch effect := conflict.ClassifyRead(evidence); {
 	case effect == conflict.ReadLoads:
-		plan.loaded = newLoadRecord(source.version)
+		plan.loaded = newLoadRecord(source.Version)
 		plan.isLargestRead = true
 		if !found.Record.GetMayBeOtherDocument() {
 			setPrevious(plan.loaded, found.Record)
 		}
-		if found.Record.GetUnloadedDataId() == source.version.SaveId && isWrittenBy(source.version, h.client) { // It is still no whole save.
-			plan.loaded.UnloadedDataId, plan.loaded.HasLayers = source.version.SaveId, !lacksLayers(found.Record)
+		if found.Record.GetUnloadedDataId() == source.Version.SaveId && localstate.IsWrittenBy(source.Version, h.client) { // It is still no whole save.
+			plan.loaded.UnloadedDataId, plan.loaded.HasLayers = source.Version.SaveId, !lacksLayers(found.Record)
 		}
-		if found.Record.GetPartialReadSaveId() == source.version.SaveId {
-			plan.loaded.PartialReadSaveId, plan.loaded.PartialReadRanges = source.version.SaveId, found.Record.PartialReadRanges
+		if found.Record.GetPartialReadSaveId() == source.Version.SaveId {
+			plan.loaded.PartialReadSaveId, plan.loaded.PartialReadRanges = source.Version.SaveId, found.Record.PartialReadRanges
 		}
 	case effect == conflict.ReadEndsLine && found.Record != nil:
 		plan.loaded = proto.CloneOf(found.Record)
 		plan.loaded.LineId = 0
-		if plan.loaded.ScannedDataId != namespace.GetDataID(source.version) {
-			plan.loaded.HasUnlistedVersion = hasFurtherVersion(found.Record, namespace.GetDataID(source.version))
-			plan.loaded.ScannedDataId, plan.loaded.CopyTarget = namespace.GetDataID(source.version), nil
+		if plan.loaded.ScannedDataId != namespace.GetDataID(source.Version) {
+			plan.loaded.HasUnlistedVersion = hasFurtherVersion(found.Record, namespace.GetDataID(source.Version))
+			plan.loaded.ScannedDataId, plan.loaded.CopyTarget = namespace.GetDataID(source.Version), nil
 		}
 	case !evidence.IsLoad:
 		plan.nextCheckBytes = loadBytes
@@ -367,16 +369,16 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 
 // holdsOtherVersion reports whether the client has used other data than that of source through a handle
 // of file that is still open.
-func (h *fileHandle) holdsOtherVersion(file *node, source *snapshot) bool {
+func (h *fileHandle) holdsOtherVersion(file *node, source *localstate.Snapshot) bool {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	return slices.ContainsFunc(file.handles, func(other *fileHandle) bool {
 		hasUsedData := other.stream == "" && (other.reads.hasStarted || other.hasWritten)
-		if !other.client.isSameDevice(h.client) || !hasUsedData || h.sharesWritesWith(other) {
+		if !other.client.IsSameDevice(h.client) || !hasUsedData || h.sharesWritesWith(other) {
 			return false
 		}
-		held := other.getSnapshot().version
-		return namespace.GetDataID(held) != namespace.GetDataID(source.version) && !isSameVersion(held, source.version)
+		held := other.getSnapshot().Version
+		return namespace.GetDataID(held) != namespace.GetDataID(source.Version) && !isSameVersion(held, source.Version)
 	})
 }
 

@@ -7,7 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/record"
 )
@@ -30,10 +32,10 @@ type copyKey struct {
 // serverCopy is a copy of source, the version at sourceKey, that its client has not loaded yet.
 type serverCopy struct {
 	sourceKey namespace.Key
-	source    *snapshot
+	source    *localstate.Snapshot
 	mu        sync.Mutex
 	// read is what the handle that was opened at openTime has read.
-	read     rangeSet
+	read     byterange.Set
 	openTime time.Time
 }
 
@@ -57,13 +59,13 @@ func (h *fileHandle) recordCopy(ctx context.Context, target *fileHandle) error {
 		}
 		copied := proto.CloneOf(found.Record)
 		if copied == nil {
-			copied = newLoadRecord(source.version)
+			copied = newLoadRecord(source.Version)
 			setPrevious(copied, nil)
 		}
-		if copied.LineId = 0; copied.ScannedDataId != namespace.GetDataID(source.version) {
-			copied.ScannedDataId, copied.CopyTarget = namespace.GetDataID(source.version), nil
+		if copied.LineId = 0; copied.ScannedDataId != namespace.GetDataID(source.Version) {
+			copied.ScannedDataId, copied.CopyTarget = namespace.GetDataID(source.Version), nil
 		}
-		v.serverCopies.Set(copyKey{h.client, target.openedKey}, &serverCopy{sourceKey: sourceKey, source: source}, proto.Size(source.version))
+		v.serverCopies.Set(copyKey{h.client, target.openedKey}, &serverCopy{sourceKey: sourceKey, source: source}, proto.Size(source.Version))
 		return t.putLoadRecord(sourceKey, h.client, copied)
 	})
 	h.recordCopyBack(target)
@@ -72,7 +74,7 @@ func (h *fileHandle) recordCopy(ctx context.Context, target *fileHandle) error {
 
 // findCopiedRecord returns the version at key, and client's own record there if client has copied that version.
 func (t *transaction) findCopiedRecord(client Client, key namespace.Key) (*record.Version, *record.LoadRecord, error) {
-	copied, err := getRecord[record.LoadRecord](t.View, makeLoadKey(key, client))
+	copied, err := localstate.Get[record.LoadRecord](t.View, localstate.MakeLoadKey(key, client))
 	if copied.GetScannedDataId() == 0 {
 		return nil, nil, err
 	}
@@ -95,8 +97,8 @@ func (h *fileHandle) trackCopyRead(offset, length int64) {
 	if !pending.openTime.Equal(h.openTime) {
 		pending.read, pending.openTime = nil, h.openTime
 	}
-	pending.read.add(offset, offset+length)
-	isLoad := pending.read.countBytes() >= conflict.GetLoadBytes(namespace.DataSize(pending.source.version), 0)
+	pending.read.Add(offset, offset+length)
+	isLoad := pending.read.CountBytes() >= conflict.GetLoadBytes(namespace.DataSize(pending.source.Version), 0)
 	pending.mu.Unlock()
 	if !isLoad {
 		return
@@ -108,12 +110,12 @@ func (h *fileHandle) trackCopyRead(offset, length int64) {
 	if v.serverCopies.Remove(key); conflict.ClassifyRead(evidence) != conflict.ReadLoads {
 		return
 	}
-	if !conflict.KeepsOtherBytes(h.countSharedBytes(pending.source.version.Content), namespace.DataSize(pending.source.version)) {
+	if !conflict.KeepsOtherBytes(h.countSharedBytes(pending.source.Version.Content), namespace.DataSize(pending.source.Version)) {
 		return
 	}
 	v.updateRecordsIn(pending.sourceKey.DirectoryID, func(t *transaction) error {
 		_, copied, err := t.findCopiedRecord(h.client, pending.sourceKey)
-		if copied.GetScannedDataId() != namespace.GetDataID(pending.source.version) {
+		if copied.GetScannedDataId() != namespace.GetDataID(pending.source.Version) {
 			return err
 		}
 		copied.CopyTarget = &record.FileName{DirectoryId: h.openedKey.DirectoryID, Name: h.openedKey.Name}
@@ -144,12 +146,12 @@ func hasLoadedCopy(copied *record.LoadRecord, key namespace.Key) bool {
 // renamesOwnCopy reports whether the save renames the device's server-side copy of the replaced version, which
 // the device has loaded or has only changed in part.
 func (v *Volume) renamesOwnCopy(check *saveCheck) bool {
-	copied, replaced := check.found.Record, check.replaced.version
+	copied, replaced := check.found.Record, check.replaced.Version
 	if check.source == nil || copied.GetScannedDataId() != namespace.GetDataID(replaced) {
 		return false
 	}
 	// A copy of an earlier version can share most bytes with replaced too.
 	unloaded, isUnloaded := v.serverCopies.Get(copyKey{check.client, check.sourceKey})
-	return hasLoadedCopy(copied, check.sourceKey) || isUnloaded && v.haveSameData(unloaded.source.version, replaced) &&
+	return hasLoadedCopy(copied, check.sourceKey) || isUnloaded && v.haveSameData(unloaded.source.Version, replaced) &&
 		conflict.KeepsOtherBytes(v.config.Cache.CountSharedBytes(check.incoming.Content, replaced.Content), namespace.DataSize(replaced))
 }

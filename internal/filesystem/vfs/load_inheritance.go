@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
@@ -19,7 +20,7 @@ import (
 const maxDocumentNameCount = 4
 
 func makeDocumentKey(documentID uint64, client Client) []byte {
-	return append(makeLocalKey(documentTable, documentID, client.User), client.GUID[:]...)
+	return append(localstate.MakeKey(localstate.DocumentTable, documentID, client.User), client.GUID[:]...)
 }
 
 // addDocumentName records that the device has a record of the document at key. It writes at most once a day.
@@ -28,13 +29,13 @@ func (t *transaction) addDocumentName(key namespace.Key, client Client, document
 		return nil
 	}
 	localKey := makeDocumentKey(documentID, client)
-	document, err := getSharedRecord[record.DocumentNames](t.volume, t.View, localKey)
+	document, err := localstate.GetShared[record.DocumentNames](t.volume.localState, t.View, localKey)
 	isKey := func(name *record.FileName) bool { return name.DirectoryId == key.DirectoryID && name.Name == key.Name }
-	if err != nil || slices.ContainsFunc(document.GetNames(), isKey) && t.volume.getAge(document.Time) < refreshInterval {
+	if err != nil || slices.ContainsFunc(document.GetNames(), isKey) && t.volume.getAge(document.Time) < localstate.RefreshInterval {
 		return err
 	}
 	names := append(slices.DeleteFunc(slices.Clone(document.GetNames()), isKey), &record.FileName{DirectoryId: key.DirectoryID, Name: key.Name})
-	t.putRecord(localKey, &record.DocumentNames{Time: t.volume.now().UnixNano(), Names: names[max(0, len(names)-maxDocumentNameCount):]})
+	t.PutRecord(localKey, &record.DocumentNames{Time: t.volume.now().UnixNano(), Names: names[max(0, len(names)-maxDocumentNameCount):]})
 	return nil
 }
 
@@ -50,8 +51,8 @@ func (v *Volume) inheritRecordOfFormerName(view *replica.View, key namespace.Key
 	}
 	former, err := v.findDocumentRecord(view, key, client, version)
 	if err == nil && former == nil && wasRenamed && !namespace.IsTemporary(source.Name) {
-		// A save that creates the file again starts another document, and earlier releases kept no documentTable.
-		if former, err = getRecord[record.LoadRecord](view, makeLoadKey(source, client)); former != nil {
+		// A save that creates the file again starts another document, and earlier releases kept no DocumentTable.
+		if former, err = localstate.Get[record.LoadRecord](view, localstate.MakeLoadKey(source, client)); former != nil {
 			former.MayBeOtherDocument = former.DocumentId != merge.GetDocumentID(version.Metadata)
 		}
 	}
@@ -73,10 +74,10 @@ func (v *Volume) inheritRecordOfFormerName(view *replica.View, key namespace.Key
 // findDocumentRecord returns the device's latest record of the document of version at a name that it has left for key, or nil.
 func (v *Volume) findDocumentRecord(view *replica.View, key namespace.Key, client Client, version *record.Version) (latest *record.LoadRecord, err error) {
 	documentID := merge.GetDocumentID(version.Metadata)
-	document, err := getSharedRecord[record.DocumentNames](v, view, makeDocumentKey(documentID, client))
+	document, err := localstate.GetShared[record.DocumentNames](v.localState, view, makeDocumentKey(documentID, client))
 	for _, name := range document.GetNames() {
 		formerKey := namespace.Key{DirectoryID: view.ResolveDirectoryID(name.DirectoryId), Name: name.Name}
-		former, err := getRecord[record.LoadRecord](view, makeLoadKey(formerKey, client))
+		former, err := localstate.Get[record.LoadRecord](view, localstate.MakeLoadKey(formerKey, client))
 		if err != nil {
 			return nil, err
 		}
@@ -102,9 +103,9 @@ func (v *Volume) applyFormerPathRecord(view *replica.View, key namespace.Key, cl
 	if former == nil || former.IsRenamedAside { // A save that has swapped the directories was judged.
 		return newOwnCandidate(own), err
 	}
-	vacated, err := listVacatedDirectories(view, client, key.DirectoryID)
+	vacated, err := localstate.ListVacatedDirectories(view, client, key.DirectoryID)
 	isOwnSwap := func(name *record.VacatedName) bool { return bytes.Equal(name.ClientGuid, client.GUID[:]) }
-	if isWrittenBy(version, client) && own.Time >= former.Time && slices.ContainsFunc(vacated, isOwnSwap) {
+	if localstate.IsWrittenBy(version, client) && own.Time >= former.Time && slices.ContainsFunc(vacated, isOwnSwap) {
 		return newOwnCandidate(own), err
 	}
 	former.LineId, former.UnloadedDataId = 0, version.SaveId
@@ -113,14 +114,14 @@ func (v *Volume) applyFormerPathRecord(view *replica.View, key namespace.Key, cl
 
 // findFormerPathRecord returns the record of the other file for applyFormerPathRecord, or nil.
 func (v *Volume) findFormerPathRecord(view *replica.View, key namespace.Key, client Client, own *record.LoadRecord, version *record.Version) (*record.LoadRecord, error) {
-	pathHash := listPathHashes(view, key.DirectoryID)[0]
+	pathHash := localstate.ListPathHashes(view, key.DirectoryID)[0]
 	if own.PathHash == 0 || pathHash == 0 || own.PathHash == pathHash { // A removed directory has no path.
 		return nil, nil
 	}
-	directories, err := getSharedRecord[record.PathDirectories](v, view, makeLocalKey(pathTable, pathHash))
+	directories, err := localstate.GetShared[record.PathDirectories](v.localState, view, localstate.MakeKey(localstate.PathTable, pathHash))
 	for _, id := range slices.Backward(directories.GetDirectoryIds()) {
-		former, err := getRecord[record.LoadRecord](view, makeLoadKey(namespace.Key{DirectoryID: view.ResolveDirectoryID(id), Name: key.Name}, client))
-		if err != nil || former.GetPathHash() == pathHash && !v.isExpired(former.Time) && !v.namesVersion(former, version) {
+		former, err := localstate.Get[record.LoadRecord](view, localstate.MakeLoadKey(namespace.Key{DirectoryID: view.ResolveDirectoryID(id), Name: key.Name}, client))
+		if err != nil || former.GetPathHash() == pathHash && !v.localState.IsExpired(former.Time) && !v.namesVersion(former, version) {
 			return former, err
 		}
 	}

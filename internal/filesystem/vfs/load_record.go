@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
@@ -18,53 +18,10 @@ import (
 )
 
 // A load record names the version of a file that a user last loaded or saved on one device. It is keyed
-// by directory ID, so that it follows a renamed directory. pathTable leads to it from the old path too.
+// by directory ID, so that it follows a renamed directory. PathTable leads to it from the old path too.
 
-const (
-	// maxPathDirectoryCount bounds the directories that are remembered for one path.
-	maxPathDirectoryCount = 4
-	// maxRelativePathCount bounds the ancestors from which a path is remembered too.
-	maxRelativePathCount = 3
-	// maxInheritedCount bounds the search among the records of an account that many machines share.
-	maxInheritedCount = 16
-)
-
-func makeUserPrefix(key namespace.Key, user string) []byte {
-	return makeLocalKey(loadTable, key.DirectoryID, key.Name, user)
-}
-
-func makeLoadKey(key namespace.Key, client Client) []byte {
-	return append(makeUserPrefix(key, client.User), client.GUID[:]...)
-}
-
-// makeDeviceSuffix returns the end of each makeLoadKey of client.
-func makeDeviceSuffix(client Client) []byte {
-	return append([]byte("\x00"+client.User+"\x00"), client.GUID[:]...)
-}
-
-// listPathHashes returns the keys in pathTable of the path of directoryID, followed by the folded names, last first.
-// The first is that of the whole path, which is part of the format of a LoadBatch. The others start at the
-// nearest ancestors, so they outlast a rename of those.
-func listPathHashes(view *replica.View, directoryID uint64, names ...string) []uint64 {
-	digest, hashes := xxhash.New(), make([]uint64, 1, 1+maxRelativePathCount)
-	for _, name := range names {
-		_, _ = digest.WriteString(name + "/")
-	}
-	for depth := len(names); directoryID != namespace.RootID && depth < MaxPathDepth; depth++ {
-		if depth > 0 && depth <= maxRelativePathCount {
-			hashes = append(hashes, digest.Sum64()^directoryID)
-		}
-		directory, _ := view.GetDirectory(directoryID)
-		if directory == nil {
-			return hashes[:1] // It has been removed.
-		}
-		_, _ = digest.WriteString(namespace.FoldName(directory.Name))
-		_, _ = digest.WriteString("/")
-		directoryID = directory.ParentId
-	}
-	hashes[0] = digest.Sum64()
-	return hashes
-}
+// maxInheritedCount bounds the search among the records of an account that many machines share.
+const maxInheritedCount = 16
 
 func getRecordDataID(loaded *record.LoadRecord) uint64 { return cmp.Or(loaded.DataId, loaded.SaveId) }
 
@@ -132,8 +89,8 @@ func (r deviceRecord) hasMovedAside(version *record.Version) bool {
 }
 
 // findRecord returns what the records of the file at key say about client and compared.
-func (v *Volume) findRecord(view *replica.View, key namespace.Key, client Client, compared *snapshot) (deviceRecord, error) {
-	candidates, err := v.listCandidates(view, key, client, compared.version)
+func (v *Volume) findRecord(view *replica.View, key namespace.Key, client Client, compared *localstate.Snapshot) (deviceRecord, error) {
+	candidates, err := v.listCandidates(view, key, client, compared.Version)
 	if err != nil {
 		return deviceRecord{}, err
 	}
@@ -141,14 +98,14 @@ func (v *Volume) findRecord(view *replica.View, key namespace.Key, client Client
 	if err != nil || found.state != conflict.RecordNone {
 		return found, err
 	}
-	isLost, err := v.mayPeerServeOlderVersion(view, key, compared)
+	isLost, err := v.localState.MayPeerServeOlderVersion(view, key, compared)
 	if isLost {
 		found = deviceRecord{state: conflict.RecordLost}
 	}
 	return found, err
 }
 
-func (v *Volume) selectRecord(view *replica.View, candidates []conflict.Candidate, client Client, compared *snapshot) (deviceRecord, error) {
+func (v *Volume) selectRecord(view *replica.View, candidates []conflict.Candidate, client Client, compared *localstate.Snapshot) (deviceRecord, error) {
 	selected := conflict.SelectRecord(candidates)
 	// A device that has used the version in another office may still have the one that it used here.
 	isOtherLocalVersion := func(c conflict.Candidate) bool { return c.IsSameDevice && c.IsSameSite && !c.NamesCurrentVersion }
@@ -156,11 +113,11 @@ func (v *Volume) selectRecord(view *replica.View, candidates []conflict.Candidat
 		selected.Record = proto.CloneOf(selected.Record)
 		setPrevious(selected.Record, candidates[index].Record)
 	}
-	found := describeRecord(selected, client, compared.version)
+	found := describeRecord(selected, client, compared.Version)
 	// Devices share accounts, so another's record does not stand in for one that was lost. A script that
 	// connects anew for each save has read nothing, or replaces its own save.
-	isScript := selected.IsSameAddress && (selected.Record.PartialBytes < 0 || compared.isLocalSave() && compared.version.User == client.User)
-	isInherited := selected.NamesCurrentVersion && !selected.IsSameDevice && !isScript && !isOwnSave(compared.version, client, nil)
+	isScript := selected.IsSameAddress && (selected.Record.PartialBytes < 0 || compared.IsLocalSave() && compared.Version.User == client.User)
+	isInherited := selected.NamesCurrentVersion && !selected.IsSameDevice && !isScript && !isOwnSave(compared.Version, client, nil)
 	if found.state != conflict.RecordNone && !isInherited {
 		return found, nil
 	}
@@ -176,7 +133,7 @@ func (v *Volume) findOwnRecord(view *replica.View, key namespace.Key, client Cli
 	if version == nil {
 		return deviceRecord{}, nil
 	}
-	own, err := getRecord[record.LoadRecord](view, makeLoadKey(key, client))
+	own, err := localstate.Get[record.LoadRecord](view, localstate.MakeLoadKey(key, client))
 	if own == nil || own.IsPossibleLoad || !v.namesVersion(own, version) {
 		return deviceRecord{}, err
 	}
@@ -207,24 +164,18 @@ func describeRecord(selected conflict.Candidate, client Client, version *record.
 func isOwnSave(version *record.Version, client Client, loaded *record.LoadRecord) bool {
 	wasMoved := version.ConflictOf != "" || version.MovedFrom != nil && !namespace.IsTemporary(version.MovedFrom.Name)
 	mayHaveBeenMoved := version.DataId != 0 || version.User != client.User // A write of named streams drops MovedFrom.
-	return isWrittenBy(version, client) && !wasMoved && !mayHaveBeenMoved && loaded.GetUnloadedDataId() != version.SaveId
-}
-
-// isWrittenBy reports whether client wrote the data of version, in any office.
-func isWrittenBy(version *record.Version, client Client) bool {
-	author := version.GetAuthor()
-	return author.GetUser() == client.User && namespace.IsSameAuthor(author, namespace.NewAuthor(client.User, client.GUID, author.GetSite()))
+	return localstate.IsWrittenBy(version, client) && !wasMoved && !mayHaveBeenMoved && loaded.GetUnloadedDataId() != version.SaveId
 }
 
 // listCandidates returns the records that conflict.SelectRecord could choose. A device that has loaded
 // version here, under the current path, costs one lookup of a record.
 func (v *Volume) listCandidates(view *replica.View, key namespace.Key, client Client, version *record.Version) ([]conflict.Candidate, error) {
-	own, err := getSharedRecord[record.LoadRecord](v, view, makeLoadKey(key, client))
+	own, err := localstate.GetShared[record.LoadRecord](v.localState, view, localstate.MakeLoadKey(key, client))
 	if err != nil {
 		return nil, err
 	}
 	if own == nil || !v.isEvidence(own, version) {
-		return v.listPathCandidates(view, key, listPathHashes(view, key.DirectoryID), client, version)
+		return v.listPathCandidates(view, key, localstate.ListPathHashes(view, key.DirectoryID), client, version)
 	}
 	if v.namesVersion(own, version) {
 		candidate, err := v.applyFormerPathRecord(view, key, client, own, version)
@@ -236,12 +187,12 @@ func (v *Volume) listCandidates(view *replica.View, key namespace.Key, client Cl
 // listPathCandidates returns the user's records of the file at key, and in each directory that has had the path
 // with pathHashes.
 func (v *Volume) listPathCandidates(view *replica.View, key namespace.Key, pathHashes []uint64, client Client, version *record.Version) ([]conflict.Candidate, error) {
-	ids, err := v.listDeviceDirectories(view, pathHashes, client)
+	ids, err := v.localState.ListDeviceDirectories(view, pathHashes, client)
 	if err != nil {
 		return nil, err
 	}
 	for _, hash := range pathHashes {
-		directories, err := getSharedRecord[record.PathDirectories](v, view, makeLocalKey(pathTable, hash))
+		directories, err := localstate.GetShared[record.PathDirectories](v.localState, view, localstate.MakeKey(localstate.PathTable, hash))
 		if err != nil {
 			return nil, err
 		}
@@ -261,12 +212,12 @@ func (v *Volume) listPathCandidates(view *replica.View, key namespace.Key, pathH
 
 // scanCandidates returns the user's records at key, of the device with clientGUID unless that is nil.
 func (v *Volume) scanCandidates(view *replica.View, key namespace.Key, client Client, version *record.Version, clientGUID []byte) (candidates []conflict.Candidate, err error) {
-	prefix, address := makeUserPrefix(key, client.User), []byte(client.Address)
+	prefix, address := localstate.MakeUserPrefix(key, client.User), []byte(client.Address)
 	isSameDevice := func(localKey []byte) bool { return bytes.HasPrefix(localKey[len(prefix):], client.GUID[:]) }
 	mayMatch := func(localKey, encoded []byte) bool {
 		return len(candidates) < maxInheritedCount || isSameDevice(localKey) || bytes.Contains(encoded, address)
 	}
-	err = scanRecordsIf(view, append(prefix, clientGUID...), mayMatch, func(localKey []byte, loaded *record.LoadRecord) {
+	err = localstate.ScanIf(view, append(prefix, clientGUID...), mayMatch, func(localKey []byte, loaded *record.LoadRecord) {
 		if v.isEvidence(loaded, version) {
 			candidates = append(candidates, conflict.Candidate{
 				Record: loaded, IsSameDevice: isSameDevice(localKey), IsSameSite: len(localKey) == len(prefix)+len(client.GUID),
@@ -281,15 +232,15 @@ func (v *Volume) scanCandidates(view *replica.View, key namespace.Key, client Cl
 func (t *transaction) putLoadRecord(key namespace.Key, client Client, loaded *record.LoadRecord) error {
 	loaded.Time = t.volume.now().UnixNano()
 	loaded.Address = client.Address
-	pathHashes := listPathHashes(t.View, key.DirectoryID)
+	pathHashes := localstate.ListPathHashes(t.View, key.DirectoryID)
 	loaded.PathHash = pathHashes[0]
-	t.putRecord(makeLoadKey(key, client), loaded)
+	t.PutRecord(localstate.MakeLoadKey(key, client), loaded)
 	if !isSharedWithSites(key) {
 		return nil
 	}
 	located := locateRecord(t.View, key, client, loaded)
 	t.onCommit(func() { t.volume.config.Loads.Add(client.User, located) })
-	return errors.Join(t.addDevicePath(pathHashes, client, key.DirectoryID), t.addDocumentName(key, client, loaded.DocumentId))
+	return errors.Join(t.AddDevicePath(pathHashes, client, key.DirectoryID), t.addDocumentName(key, client, loaded.DocumentId))
 }
 
 // isSharedWithSites excludes temporary files. Each save makes new ones, which would crowd the documents out of the bucket.
@@ -305,26 +256,8 @@ func locateRecord(view *replica.View, key namespace.Key, client Client, loaded *
 		loaded.Predecessor, loaded.UnloadedRanges, loaded.PartialReadRanges = nil, nil, nil
 	}
 	return &record.LocatedLoadRecord{
-		DirectoryId: key.DirectoryID, PathHash: listPathHashes(view, key.DirectoryID)[0], Name: key.Name, ClientGuid: client.GUID[:], Record: loaded,
+		DirectoryId: key.DirectoryID, PathHash: localstate.ListPathHashes(view, key.DirectoryID)[0], Name: key.Name, ClientGuid: client.GUID[:], Record: loaded,
 	}
-}
-
-// addDevicePath records that the directory has or had the path, for all devices and, so that their saves cannot displace it, for
-// that of client. It writes at most once a day.
-func (t *transaction) addDevicePath(pathHashes []uint64, client Client, directoryID uint64) error {
-	for _, localKey := range listPathKeys(pathHashes, client) {
-		directories, err := getSharedRecord[record.PathDirectories](t.volume, t.View, localKey)
-		if err != nil {
-			return err
-		}
-		ids := directories.GetDirectoryIds()
-		if slices.Contains(ids, directoryID) && t.volume.getAge(directories.Time) < refreshInterval {
-			continue
-		}
-		ids = append(slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return id == directoryID }), directoryID)
-		t.putRecord(localKey, &record.PathDirectories{Time: t.volume.now().UnixNano(), DirectoryIds: ids[max(0, len(ids)-maxPathDirectoryCount):]})
-	}
-	return nil
 }
 
 // RecordConnection implements FileSystem.
@@ -344,23 +277,18 @@ func (v *Volume) ImportLoadRecords(user, site string, records []*record.LocatedL
 		}
 		err := v.updateIn(located.DirectoryId, func(t *transaction) error {
 			key := namespace.Key{DirectoryID: t.ResolveDirectoryID(located.DirectoryId), Name: located.Name}
-			localKey := slices.Concat(makeUserPrefix(key, user), located.ClientGuid, []byte(site))
-			existing, err := getRecord[record.LoadRecord](t.View, localKey)
+			localKey := slices.Concat(localstate.MakeUserPrefix(key, user), located.ClientGuid, []byte(site))
+			existing, err := localstate.Get[record.LoadRecord](t.View, localKey)
 			if err != nil || existing.GetTime() >= located.Record.Time || existing.GetSaveTime() > located.Record.SaveTime {
 				return err
 			}
-			t.putRecord(localKey, located.Record)
+			t.PutRecord(localKey, located.Record)
 			client := Client{User: user, GUID: [16]byte(located.ClientGuid)}
-			return errors.Join(t.amendFirstRead(key, client, located.Record), t.resumeReviews(key, user), t.addDevicePath([]uint64{located.PathHash}, client, key.DirectoryID))
+			return errors.Join(t.amendFirstRead(key, client, located.Record), t.resumeReviews(key, user), t.AddDevicePath([]uint64{located.PathHash}, client, key.DirectoryID))
 		})
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// getOwnRecord returns the record that the device of client has made at key in this office, or nil. It is shared.
-func (v *Volume) getOwnRecord(view *replica.View, key namespace.Key, client Client) (*record.LoadRecord, error) {
-	return getSharedRecord[record.LoadRecord](v, view, makeLoadKey(key, client))
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
@@ -14,13 +15,13 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// The queue of load records for the bucket is in memory, so that a load costs no second write. sentTable has
+// The queue of load records for the bucket is in memory, so that a load costs no second write. SentTable has
 // the time before which all were stored, and a start queues the later ones again.
 
 const sentTimeInterval = time.Minute
 
 func (v *Volume) resendLoadRecords(ctx context.Context) error {
-	sentKey := makeLocalKey(sentTable, 0)
+	sentKey := localstate.MakeKey(localstate.SentTable, 0)
 	var sentTime int64
 	err := v.read(func(view *replica.View) error {
 		value, err := view.GetLocal(sentKey)
@@ -29,7 +30,7 @@ func (v *Volume) resendLoadRecords(ctx context.Context) error {
 		}
 		return err
 	})
-	for next := []byte{loadTable}; err == nil && next != nil && platform.Sleep(ctx, v.config.Runtime, time.Millisecond) == nil; {
+	for next := []byte{localstate.LoadTable}; err == nil && next != nil && platform.Sleep(ctx, v.config.Runtime, time.Millisecond) == nil; {
 		next, err = v.resendPage(next, sentTime)
 	}
 	if err != nil {
@@ -48,16 +49,16 @@ func (v *Volume) resendLoadRecords(ctx context.Context) error {
 	return nil
 }
 
-// resendPage queues this site's records from sentTime on, in one page of loadTable. next is nil after the last.
+// resendPage queues this site's records from sentTime on, in one page of LoadTable. next is nil after the last.
 func (v *Volume) resendPage(start []byte, sentTime int64) (next []byte, err error) {
 	visitedCount := 0
 	err = v.read(func(view *replica.View) error {
-		return view.ScanLocalRange(start, kv.PrefixEnd([]byte{loadTable}), func(localKey, value []byte) bool {
+		return view.ScanLocalRange(start, kv.PrefixEnd([]byte{localstate.LoadTable}), func(localKey, value []byte) bool {
 			if visitedCount++; visitedCount > expiryPageSize {
 				next = slices.Clone(localKey)
 				return false
 			}
-			loaded, _ := decodeRecord[record.LoadRecord](localKey, value) // A damaged record is of no use elsewhere.
+			loaded, _ := localstate.Decode[record.LoadRecord](localKey, value) // A damaged record is of no use elsewhere.
 			if loaded != nil && loaded.Time >= sentTime {
 				if key, client, isLocal := parseLoadKey(localKey); isLocal && isSharedWithSites(key) {
 					v.config.Loads.Add(client.User, locateRecord(view, key, client, loaded))
@@ -69,7 +70,7 @@ func (v *Volume) resendPage(start []byte, sentTime int64) (next []byte, err erro
 	return next, err
 }
 
-// parseLoadKey is the inverse of makeLoadKey. isLocal is false for the key of another site's record.
+// parseLoadKey is the inverse of MakeLoadKey. isLocal is false for the key of another site's record.
 func parseLoadKey(localKey []byte) (key namespace.Key, client Client, isLocal bool) {
 	parts := bytes.SplitN(localKey[9:], []byte{0}, 3)
 	if len(parts) != 3 || len(parts[2]) != len(client.GUID) {

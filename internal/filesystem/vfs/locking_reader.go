@@ -37,8 +37,8 @@ func (h *fileHandle) followNewBase(b *branch, version *record.Version) {
 	if h.branch != nil || h.pinned == nil {
 		return
 	}
-	isUnchanged := h.volume.hasSameStreamBytes(h.stream, b.base.version, version)
-	if h.readsStreamOf(version) || h.mayMoveTo(b.base.version) && (isUnchanged || !h.missesUnlockedWrites(b)) {
+	isUnchanged := h.volume.hasSameStreamBytes(h.stream, b.base.Version, version)
+	if h.readsStreamOf(version) || h.mayMoveTo(b.base.Version) && (isUnchanged || !h.missesUnlockedWrites(b)) {
 		h.joinedSaveID = version.SaveId
 	}
 }
@@ -65,6 +65,6 @@ func (h *fileHandle) missesUnlockedWrites(b *branch) bool {
 		if writer.ReadsBeforeWriting() && !hasOverwrite {
 			return false
 		}
-		return !slices.ContainsFunc(h.node.handles, func(other *fileHandle) bool { return other.hasLocked && other.client.getWriter() == writer.Owner })
+		return !slices.ContainsFunc(h.node.handles, func(other *fileHandle) bool { return other.hasLocked && getWriter(other.client) == writer.Owner })
 	})
 }

@@ -3,6 +3,7 @@ package vfs
 import (
 	"context"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
@@ -86,7 +87,7 @@ func (t *transaction) saveStreamsToCopy(key namespace.Key, draft *record.Draft, 
 			continue
 		}
 		version.Site = t.volume.config.Replica.Site() // It is the base of the next write.
-		saved, client := namespace.CopyVersion(version), decodeClient(draft.Client)
+		saved, client := namespace.CopyVersion(version), localstate.DecodeClient(draft.Client)
 		saved.Name, saved.Metadata = copied.Version.Name, withContentTimes(copied.Version.Metadata, version.Metadata)
 		_, err = t.SaveEdit(copyKey.DirectoryID, saved, copied.Version, t.NewAuthor(client.User, client.GUID))
 		t.emit(Event{Kind: EventModified, Path: t.GetChildPath(copyKey.DirectoryID, saved.Name)})

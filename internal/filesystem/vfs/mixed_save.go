@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
@@ -48,7 +49,7 @@ func (t *transaction) keepUnrebasedPatch(check *saveCheck) error {
 		return nil
 	}
 	// Writers that lock share one document, unless one adds an increment to the end that it has loaded.
-	isIncrement := len(decodeRanges(check.draft.OverwrittenRanges).subtract(rangeSet{{0, check.getView().getSize()}})) > 0
+	isIncrement := len(byterange.Decode(check.draft.OverwrittenRanges).Subtract(byterange.Set{{Start: 0, End: check.getView().getSize()}})) > 0
 	if patch.IsLocked && !patch.IsIncrement && (!isIncrement || check.origins[conflict.CompareReadRanges] == conflict.OriginNewer) {
 		return nil
 	}
@@ -58,7 +59,7 @@ func (t *transaction) keepUnrebasedPatch(check *saveCheck) error {
 	}
 	version := proto.CloneOf(check.incoming)
 	version.Content, version.SaveId = content, platform.NewID(t.volume.config.Runtime)
-	key := comparisonKey{savedID: check.incoming.SaveId, newerID: check.replaced.version.SaveId, kind: conflict.CompareEqualToCurrent, isRebase: true}
+	key := comparisonKey{savedID: check.incoming.SaveId, newerID: check.replaced.Version.SaveId, kind: conflict.CompareEqualToCurrent, isRebase: true}
 	if origin, err := t.getOrigin(&comparison{key: key, saved: getData(version), newer: getData(check.incoming)}); err != nil || origin == conflict.OriginNewer {
 		return err // The patch has covered every change, so the name has this document.
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 )
@@ -46,7 +47,7 @@ func (n *notificationTimes) isRecent(client Client, foldedPath string, now time.
 
 // followsNotification reports whether the client was notified about source shortly before this call or
 // an earlier one, so that it also covers a long read.
-func (h *fileHandle) followsNotification(view *replica.View, source *snapshot) bool {
+func (h *fileHandle) followsNotification(view *replica.View, source *localstate.Snapshot) bool {
 	n, now := &h.volume.notifications, h.volume.now()
 	var path string
 	if n.isRecent(h.client, anyPath, now) { // Most first reads need no path.
@@ -54,7 +55,7 @@ func (h *fileHandle) followsNotification(view *replica.View, source *snapshot) b
 	}
 	wasNotified := path != "" && n.isRecent(h.client, path, now)
 	// A notification that names no file is about the versions that have just arrived.
-	for !wasNotified && source.isRecent && path != "" {
+	for !wasNotified && source.IsRecent && path != "" {
 		path = path[:max(0, strings.LastIndexByte(path, '/'))]
 		wasNotified = n.isRecent(h.client, path+AnyDescendant, now)
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/platform"
@@ -125,7 +126,7 @@ func (l *oldPathLookups) removeEnded(aliases map[namespace.Key]*record.Directory
 // listAliasOpenFiles returns the files beneath alias that client had open at the rename.
 func listAliasOpenFiles(alias *record.DirectoryAlias, client Client) (keys []namespace.Key) {
 	for _, file := range alias.OpenFiles {
-		if matchesClient(file.Client, client) {
+		if localstate.MatchesClient(file.Client, client) {
 			keys = append(keys, namespace.Key{DirectoryID: file.DirectoryId, Name: file.Name})
 		}
 	}
@@ -160,7 +161,7 @@ func (v *Volume) hasHandle(client Client, key namespace.Key) bool {
 	return slices.ContainsFunc(v.listFiles(key), func(file *node) bool {
 		file.mu.Lock()
 		defer file.mu.Unlock()
-		return slices.ContainsFunc(file.handles, func(h *fileHandle) bool { return matchesClient(encodeClient(h.client), client) })
+		return slices.ContainsFunc(file.handles, func(h *fileHandle) bool { return localstate.MatchesClient(localstate.EncodeClient(h.client), client) })
 	})
 }
 
@@ -238,7 +239,7 @@ func (v *Volume) isChangedSinceRename(client Client, target *location) bool {
 // isDocumentOfRename reports whether target is a file that client had open at the rename, and has not changed since.
 func (v *Volume) isDocumentOfRename(client Client, target *location) bool {
 	version := target.shown.Version
-	isOwnEditorFile := getEditedName(target.key.Name) != "" && isWrittenBy(version, client)
+	isOwnEditorFile := getEditedName(target.key.Name) != "" && localstate.IsWrittenBy(version, client)
 	return namespace.IsLive(version) && !isOwnEditorFile && !namespace.IsDisposable(target.key.Name, version) && !v.isChangedSinceRename(client, target) &&
 		slices.Contains(listAliasDocuments(target.alias, client), target.key)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/platform"
@@ -61,7 +62,7 @@ func (v *Volume) openExisting(client Client, path string, options OpenOptions) (
 			return ErrNotFound
 		}
 		if file, isFile := handle.(*fileHandle); isFile && target.key != requestedKey {
-			file.isExchangedRemoteFile = !isWrittenBy(target.shown.Version, client)
+			file.isExchangedRemoteFile = !localstate.IsWrittenBy(target.shown.Version, client)
 		}
 		return nil
 	})
@@ -175,7 +176,7 @@ func (v *Volume) createName(ctx context.Context, client Client, path string, key
 // createFile makes a file that exists only as a branch until it is flushed or closed.
 func (t *transaction) createFile(client Client, target location, options OpenOptions, deleted *record.Draft) (openHandle, error) {
 	v := t.volume
-	state, err := getNameState(t.View, target.key)
+	state, err := localstate.GetNameState(t.View, target.key)
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +188,7 @@ func (t *transaction) createFile(client Client, target location, options OpenOpt
 	t.addTimeChange(target.key.DirectoryID, namespace.DirectoryTimes{LastEntryTime: metadata.CreationTime})
 	metadata.FileId = platform.NewID(v.config.Runtime)
 	metadata.Inheritance = t.DescribeInheritance(target.key.DirectoryID, metadata, cmp.Or(deleted.GetBase(), namespace.GetLastLive(target.shown.Version)))
-	b := &branch{volume: v, node: h.node, base: v.newSnapshot(state, target.shown), isNew: true, metadata: metadata}
+	b := &branch{volume: v, node: h.node, base: v.localState.NewSnapshot(state, target.shown), isNew: true, metadata: metadata}
 	t.beginRecreate(b, deleted)
 	t.onCommit(func() {
 		h.wasCreated, h.node.name = true, target.name

@@ -113,7 +113,7 @@ func (h *fileHandle) endTruncatingOpens() {
 // holdEmptyDraft precedes a flush of b. It needs the operationLock.
 func (h *fileHandle) holdEmptyDraft(ctx context.Context, b *branch) error {
 	v, file, start := h.volume, h.node, h.node.overwriteStart
-	if start == nil || !start.handle.client.isSameDevice(h.client) {
+	if start == nil || !start.handle.client.IsSameDevice(h.client) {
 		return nil
 	}
 	// Withdrawing the next draft must not take an earlier flush with it.
@@ -188,12 +188,12 @@ func (h *fileHandle) withdrawFlush() {
 	h.markDirty()
 	b := h.branch
 	s.hasEmptied, s.stream.committedBufferID = true, 0
-	if s.unfinished.base == b.base.version {
+	if s.unfinished.base == b.base.Version {
 		s.unfinished = unfinishedSave{}
 	}
-	s.evidence.base, s.evidence.isNew = b.base.version, b.isNew
+	s.evidence.base, s.evidence.isNew = b.base.Version, b.isNew
 	if !b.isNew {
-		s.removedStreams, b.metadata = b.base.version.Streams, withContentTimes(b.metadata, b.base.version.Metadata)
+		s.removedStreams, b.metadata = b.base.Version.Streams, withContentTimes(b.metadata, b.base.Version.Metadata)
 	}
 }
 

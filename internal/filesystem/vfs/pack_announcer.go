@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/replication/feed"
@@ -83,7 +84,7 @@ func (v *Volume) listLargeSiblings(key namespace.Key, relativePath string, write
 			if version.GetContent().GetSize() <= cache.DefaultInlineBytes || target.key == key || namespace.IsTemporary(version.Name) || savestep.HasBackupName(version) {
 				continue
 			}
-			loaded, _ := getRecord[record.LoadRecord](view, makeLoadKey(target.key, writer))
+			loaded, _ := localstate.Get[record.LoadRecord](view, localstate.MakeLoadKey(target.key, writer))
 			target.useTime, target.sharesName = loaded.GetTime(), strings.Contains(relativePath, target.key.Name)
 			if v.findFile(target.key).isOpenAt(writer) {
 				target.useTime = math.MaxInt64
@@ -102,7 +103,7 @@ func (n *node) isOpenAt(client Client) bool {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.client.isSameDevice(client) })
+	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.client.IsSameDevice(client) })
 }
 
 // selectTargetKeys returns the entry keys of the targets with the best kind of evidence: a shared name, else a use by the

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/namespace"
 )
 
@@ -19,7 +20,7 @@ type partialReadState struct {
 func (h *fileHandle) checkPartialRead(ctx context.Context, offset, length int64) error {
 	h.trackUse(length)
 	h.node.mu.Lock()
-	state, head := h.partialRead, h.getSnapshot().version
+	state, head := h.partialRead, h.getSnapshot().Version
 	h.node.mu.Unlock()
 	if length == 0 || state.headKey == nil || h.volume.versions.IsRangeInFallback(*state.headKey, head, offset, offset+length) {
 		return nil
@@ -46,12 +47,12 @@ func (h *fileHandle) recordFailedRead(ctx context.Context) error {
 // Of parallel reads, that need not be the one of the last byte.
 func (h *fileHandle) syncIfComplete(ctx context.Context, offset, length int64) {
 	h.node.mu.Lock()
-	version, delivered := h.getSnapshot().version, &h.reads.delivered
-	whole := rangeSet{{0, namespace.DataSize(version)}}
+	version, delivered := h.getSnapshot().Version, &h.reads.delivered
+	whole := byterange.Set{{Start: 0, End: namespace.DataSize(version)}}
 	isCompleted := h.stream == "" && !h.hasWritten && !slices.Equal(*delivered, whole)
 	if isCompleted {
-		delivered.add(offset, offset+length)
-		isCompleted = slices.Equal(*delivered, whole) && offset+length < whole[0].end // readSegment syncs at the last byte.
+		delivered.Add(offset, offset+length)
+		isCompleted = slices.Equal(*delivered, whole) && offset+length < whole[0].End // readSegment syncs at the last byte.
 	}
 	h.node.mu.Unlock()
 	if isCompleted {

@@ -4,20 +4,21 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
 
-// buildPathTable fills an empty pathTable from the load records. Those of release f44568d came without it, so they would not be
+// buildPathTable fills an empty PathTable from the load records. Those of release f44568d came without it, so they would not be
 // found from a directory that is later restored to the path of theirs.
 func (v *Volume) buildPathTable() error {
 	var directoryIDs []uint64
 	err := v.read(func(view *replica.View) error {
 		isEmpty := true
-		if err := view.ScanLocal([]byte{pathTable}, func(_, _ []byte) bool { isEmpty = false; return false }); err != nil || !isEmpty {
+		if err := view.ScanLocal([]byte{localstate.PathTable}, func(_, _ []byte) bool { isEmpty = false; return false }); err != nil || !isEmpty {
 			return err
 		}
-		return view.ScanLocal([]byte{loadTable}, func(localKey, _ []byte) bool {
+		return view.ScanLocal([]byte{localstate.LoadTable}, func(localKey, _ []byte) bool {
 			if id := binary.BigEndian.Uint64(localKey[1:]); len(directoryIDs) == 0 || directoryIDs[len(directoryIDs)-1] != id {
 				directoryIDs = append(directoryIDs, id)
 			}
@@ -27,8 +28,8 @@ func (v *Volume) buildPathTable() error {
 	for index := 0; index < len(directoryIDs) && err == nil; index++ {
 		id := directoryIDs[index]
 		err = v.updateIn(id, func(t *transaction) error {
-			if hash := listPathHashes(t.View, id)[0]; hash != 0 { // That of every removed directory.
-				t.putRecord(makeLocalKey(pathTable, hash), &record.PathDirectories{Time: v.now().UnixNano(), DirectoryIds: []uint64{id}})
+			if hash := localstate.ListPathHashes(t.View, id)[0]; hash != 0 { // That of every removed directory.
+				t.PutRecord(localstate.MakeKey(localstate.PathTable, hash), &record.PathDirectories{Time: v.now().UnixNano(), DirectoryIds: []uint64{id}})
 			}
 			return nil
 		})

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/kv"
@@ -17,14 +18,11 @@ import (
 // When both members of a pair have served, the one that stays gets the other's records of what clients have
 // loaded and locked. Of two records with one key, the later counts.
 
-// localKeyPrefixBytes is the length of the table byte and the ID.
-const localKeyPrefixBytes = 9
-
 // CountReviews returns the number of acknowledged saves that may still get a conflict copy.
 func (v *Volume) CountReviews() (count int64) {
 	_ = v.read(func(view *replica.View) error { // A review that cannot be read cannot be made.
 		count = 0
-		return view.ScanLocal([]byte{reviewTable}, func(_, _ []byte) bool {
+		return view.ScanLocal([]byte{localstate.ReviewTable}, func(_, _ []byte) bool {
 			count++
 			return true
 		})
@@ -34,7 +32,7 @@ func (v *Volume) CountReviews() (count int64) {
 
 // ExportClientRecords passes pages for MergeClientRecords to send.
 func (v *Volume) ExportClientRecords(send func(page []byte) error) error {
-	for _, table := range []byte{loadTable, pathTable, lockTable, lossTable, discardedDraftTable} {
+	for _, table := range []byte{localstate.LoadTable, localstate.PathTable, localstate.LockTable, localstate.LossTable, discardedDraftTable} {
 		for next := []byte{table}; next != nil; {
 			var page []byte
 			start := next
@@ -73,19 +71,19 @@ func (v *Volume) MergeClientRecords(ctx context.Context, page []byte) error {
 	}
 	return v.updateDurably(ctx, func(t *transaction) (err error) {
 		for _, row := range rows {
-			if len(row.Key) < localKeyPrefixBytes {
+			if len(row.Key) < localstate.KeyPrefixBytes {
 				return fmt.Errorf("%w: key %x has no ID", record.ErrCorrupt, row.Key)
 			}
 			switch row.Key[0] {
-			case loadTable:
+			case localstate.LoadTable:
 				err = putIfLater[record.LoadRecord](t, t.resolveLocalKey(row.Key), row.Value)
-			case lockTable:
+			case localstate.LockTable:
 				err = t.mergeLock(t.resolveLocalKey(row.Key), row.Value)
-			case pathTable:
+			case localstate.PathTable:
 				err = putIfLater[record.PathDirectories](t, row.Key, row.Value)
 			case discardedDraftTable:
 				t.mergeDiscardedDraft(t.resolveLocalKey(row.Key), row.Value)
-			case lossTable:
+			case localstate.LossTable:
 				err = putIfLater[record.BaseLoss](t, row.Key, row.Value)
 			}
 			if err != nil {
@@ -98,14 +96,14 @@ func (v *Volume) MergeClientRecords(ctx context.Context, page []byte) error {
 
 // resolveLocalKey follows the merges of the directory that localKey names.
 func (t *transaction) resolveLocalKey(localKey []byte) []byte {
-	return append(makeLocalKey(localKey[0], t.ResolveDirectoryID(binary.BigEndian.Uint64(localKey[1:]))), localKey[localKeyPrefixBytes:]...)
+	return append(localstate.MakeKey(localKey[0], t.ResolveDirectoryID(binary.BigEndian.Uint64(localKey[1:]))), localKey[localstate.KeyPrefixBytes:]...)
 }
 
 // mergeLock skips a lock that its user has released here, which leaves no record.
 func (t *transaction) mergeLock(localKey, value []byte) error {
-	user, name, _ := strings.Cut(strings.TrimSuffix(string(localKey[localKeyPrefixBytes:]), "\x00"), "\x00")
+	user, name, _ := strings.Cut(strings.TrimSuffix(string(localKey[localstate.KeyPrefixBytes:]), "\x00"), "\x00")
 	shown, err := t.Lookup(namespace.Key{DirectoryID: binary.BigEndian.Uint64(localKey[1:]), Name: name})
-	lock, _ := decodeRecord[record.HeldLock](localKey, value)
+	lock, _ := localstate.Decode[record.HeldLock](localKey, value)
 	if isReleased := shown.Version.GetIsTombstone() && shown.Version.User == user && shown.Version.SaveTime >= lock.GetTime(); err != nil || isReleased {
 		return err
 	}
@@ -114,12 +112,12 @@ func (t *transaction) mergeLock(localKey, value []byte) error {
 
 // putIfLater ignores a value that is damaged or has expired.
 func putIfLater[T any, P interface {
-	messagePointer[T]
+	localstate.MessagePointer[T]
 	GetTime() int64
 }](t *transaction, localKey, value []byte) error {
-	merged, _ := decodeRecord[T, P](localKey, value)
-	existing, err := getRecord[T, P](t.View, localKey)
-	if err == nil && merged.GetTime() > existing.GetTime() && !t.volume.isExpired(merged.GetTime()) {
+	merged, _ := localstate.Decode[T, P](localKey, value)
+	existing, err := localstate.Get[T, P](t.View, localKey)
+	if err == nil && merged.GetTime() > existing.GetTime() && !t.volume.localState.IsExpired(merged.GetTime()) {
 		t.PutLocal(localKey, value)
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"hash/crc64"
 	"slices"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
@@ -56,7 +57,7 @@ func (h *fileHandle) recordPendingDelete(ctx context.Context) error {
 	file.pendingDeleteID = cmp.Or(file.pendingDeleteID, platform.NewID(h.volume.config.Runtime))
 	err := h.volume.updateNode(file, func(t *transaction) error {
 		t.AllowOverflow()
-		localKey := makeLocalKey(pendingDeleteTable, file.pendingDeleteID)
+		localKey := localstate.MakeKey(pendingDeleteTable, file.pendingDeleteID)
 		shown, err := file.lookup(t.View)
 		if file.deleter == nil || !namespace.IsLive(shown.Version) {
 			t.PutLocal(localKey, nil)
@@ -66,8 +67,8 @@ func (h *fileHandle) recordPendingDelete(ctx context.Context) error {
 		if !file.hasRemoteStreamWrite.Load() {
 			base.Streams = shown.Version.Streams
 		}
-		t.putRecord(localKey, &record.Draft{
-			Id: file.pendingDeleteID, DirectoryId: file.key.DirectoryID, Client: encodeClient(*file.deleter),
+		t.PutRecord(localKey, &record.Draft{
+			Id: file.pendingDeleteID, DirectoryId: file.key.DirectoryID, Client: localstate.EncodeClient(*file.deleter),
 			Version: &record.Version{Name: file.name, DataId: namespace.GetDataID(shown.Version)},
 			Base:    base, IsRecreateRefused: file.hasRefusedRecreate.Load() && isRestorable(file.key, namespace.DataSize(shown.Version)),
 		})
@@ -81,12 +82,12 @@ func (h *fileHandle) recordPendingDelete(ctx context.Context) error {
 
 // amendPendingDelete applies change to the record of n, if it has one. It does not sync, and needs the operationLock.
 func (n *node) amendPendingDelete(t *transaction, change func(pending *record.Draft)) error {
-	localKey := makeLocalKey(pendingDeleteTable, n.pendingDeleteID)
-	pending, err := getRecord[record.Draft](t.View, localKey)
+	localKey := localstate.MakeKey(pendingDeleteTable, n.pendingDeleteID)
+	pending, err := localstate.Get[record.Draft](t.View, localKey)
 	if pending != nil {
 		t.AllowOverflow()
 		change(pending)
-		t.putRecord(localKey, pending)
+		t.PutRecord(localKey, pending)
 	}
 	return err
 }
@@ -94,7 +95,7 @@ func (n *node) amendPendingDelete(t *transaction, change func(pending *record.Dr
 // recordSavedStreams goes with saved, a version of n in which client has changed only named streams. A pending delete by
 // that device is meant for those too. It needs the operationLock.
 func (n *node) recordSavedStreams(t *transaction, client Client, saved *record.Version) error {
-	if n.deleter == nil || !n.deleter.isSameDevice(client) || n.hasRemoteStreamWrite.Load() {
+	if n.deleter == nil || !n.deleter.IsSameDevice(client) || n.hasRemoteStreamWrite.Load() {
 		return nil
 	}
 	return n.amendPendingDelete(t, func(pending *record.Draft) { pending.Base = &record.Version{Streams: saved.Streams} })
@@ -162,13 +163,13 @@ func (v *Volume) recordPendingRemoval(ctx context.Context, n *node, stream strin
 	} else if err != nil {
 		return err
 	} else {
-		n.pendingRemovalIDs[stream], pending.Id, pending.Client = id, id, encodeClient(*deleter)
+		n.pendingRemovalIDs[stream], pending.Id, pending.Client = id, id, localstate.EncodeClient(*deleter)
 	}
 	err = v.update(func(t *transaction) error {
 		if t.AllowOverflow(); pending == nil {
-			t.PutLocal(makeLocalKey(pendingDeleteTable, id), nil)
+			t.PutLocal(localstate.MakeKey(pendingDeleteTable, id), nil)
 		} else {
-			t.putRecord(makeLocalKey(pendingDeleteTable, id), pending)
+			t.PutRecord(localstate.MakeKey(pendingDeleteTable, id), pending)
 		}
 		return nil
 	})
@@ -205,7 +206,7 @@ func (v *Volume) finishPendingRemoval(ctx context.Context, pending *record.Draft
 	if len(pending.Version.Streams) > 0 {
 		stream = pending.Version.Streams[0].Name
 	}
-	handle, err := v.Open(ctx, decodeClient(pending.Client), path, OpenOptions{Stream: stream})
+	handle, err := v.Open(ctx, localstate.DecodeClient(pending.Client), path, OpenOptions{Stream: stream})
 	if err != nil {
 		return err
 	}
@@ -235,14 +236,14 @@ func (v *Volume) finishPendingDeletes() error {
 			}
 		}
 		v.updateRecords(func(t *transaction) error {
-			if t.PutLocal(makeLocalKey(pendingDeleteTable, pending.Id), nil); !isFile || pending.IsRecreateRefused {
+			if t.PutLocal(localstate.MakeKey(pendingDeleteTable, pending.Id), nil); !isFile || pending.IsRecreateRefused {
 				return nil
 			}
 			found, err := v.avoidDistinctName(t.View, t.ResolveDirectoryID(pending.DirectoryId), pending.Version.Name)
 			if err != nil || !namespace.IsLive(found.shown.Version) || namespace.GetDataID(found.shown.Version) != pending.Version.DataId {
 				return err
 			}
-			return t.finishDelete(decodeClient(pending.Client), found.key, found.shown, hasWrittenUserStream(pending.Base, found.shown.Version))
+			return t.finishDelete(localstate.DecodeClient(pending.Client), found.key, found.shown, hasWrittenUserStream(pending.Base, found.shown.Version))
 		})
 	}
 	return err

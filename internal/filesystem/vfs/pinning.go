@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 )
@@ -20,7 +21,7 @@ func (h *fileHandle) sharesCacheWith(other *fileHandle) bool {
 // version fail from now on, and those of the session's base or last flush join it. It needs node.mu.
 func (h *fileHandle) advanceCache() {
 	h.hasAdvancedCache = true
-	version := h.getSnapshot().version
+	version := h.getSnapshot().Version
 	for _, other := range h.node.handles {
 		if h.sharesCacheWith(other) && !other.pass.isUnleased {
 			other.releaseSupersededRead()
@@ -34,7 +35,7 @@ func (h *fileHandle) advanceCache() {
 		case other.branch != nil || other.pinned == nil:
 		case h.branch != nil && other.isPinnedWithin(h.branch):
 			other.joinBranch(h.branch)
-		case h.branch != nil || !isSameVersion(other.pinned.version, version) && !isSameVersion(other.getPinnedData(), version):
+		case h.branch != nil || !isSameVersion(other.pinned.Version, version) && !isSameVersion(other.getPinnedData(), version):
 			other.isInvalidated = true
 		}
 	}
@@ -43,15 +44,15 @@ func (h *fileHandle) advanceCache() {
 // isPinnedWithin reports whether the pinned handle h reads the base or the last flush of b, or has followed the appends of
 // a draft from that base. It needs node.mu.
 func (h *fileHandle) isPinnedWithin(b *branch) bool {
-	base, data := b.base.version, h.getPinnedData()
-	hasFollowedDraft := isSameVersion(h.pinned.version, base) && h.joinedSaveID == base.GetSaveId()
+	base, data := b.base.Version, h.getPinnedData()
+	hasFollowedDraft := isSameVersion(h.pinned.Version, base) && h.joinedSaveID == base.GetSaveId()
 	return isSameVersion(data, base) || isSameVersion(data, b.getCommitted()) || hasFollowedDraft
 }
 
 // getPinnedSnapshot is getPinnedData as a snapshot. It is nil unless h is pinned, and needs node.mu.
-func (h *fileHandle) getPinnedSnapshot() *snapshot {
+func (h *fileHandle) getPinnedSnapshot() *localstate.Snapshot {
 	if h.appended.version != nil {
-		return &snapshot{version: h.appended.version}
+		return &localstate.Snapshot{Version: h.appended.version}
 	}
 	return h.pinned
 }
@@ -113,13 +114,13 @@ func (h *fileHandle) pinReaders(readers []*fileHandle) {
 		committed := b.getCommitted()
 		contents.Retain(committed.Content)
 		if other.pinned != nil {
-			contents.Release(other.pinned.version.Content)
+			contents.Release(other.pinned.Version.Content)
 		}
 		contents.Release(other.appended.version.GetContent())
 		other.isInvalidated = other.isInvalidated || wouldGoBackwards
 		other.session.releaseHandle()
 		other.branch, other.session, other.appended = nil, nil, appendedData{}
-		other.pinned, other.joinedSaveID = &snapshot{version: committed}, b.base.version.GetSaveId()
+		other.pinned, other.joinedSaveID = &localstate.Snapshot{Version: committed}, b.base.Version.GetSaveId()
 		b.referenceCount-- // h holds another reference.
 	}
 }
@@ -128,7 +129,7 @@ func (h *fileHandle) pinReaders(readers []*fileHandle) {
 func (s *session) hasReadUnflushedWrites(ignored *session) bool {
 	return slices.ContainsFunc(s.stream.sessions, func(writer *session) bool {
 		read := s.evidence.read
-		return writer != ignored && writer.isDirty() && read.subtract(writer.evidence.written).countBytes() < read.countBytes()
+		return writer != ignored && writer.isDirty() && read.Subtract(writer.evidence.written).CountBytes() < read.CountBytes()
 	})
 }
 
@@ -200,11 +201,11 @@ func (h *fileHandle) IdentifyData() (identity DataIdentity, err error) {
 		case h.branch != nil:
 			version = h.branch.getCommitted()
 		case h.pinned != nil:
-			version = h.pinned.version
+			version = h.pinned.Version
 		case current != nil:
 			version = current.getCommitted()
 		}
-		if identity.IsOwn = isWrittenBy(version, h.client); namespace.DataSize(version) > 0 {
+		if identity.IsOwn = localstate.IsWrittenBy(version, h.client); namespace.DataSize(version) > 0 {
 			identity.DataID = namespace.GetDataID(version)
 		}
 		return err

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 )
@@ -15,7 +16,7 @@ func (h *fileHandle) RecordPossibleLoad() {
 	h.node.mu.Lock()
 	source, isData := h.getSnapshot(), h.stream == ""
 	h.node.mu.Unlock()
-	if !isData || source == nil || source.version == nil {
+	if !isData || source == nil || source.Version == nil {
 		return
 	}
 	var plan readPlan
@@ -33,14 +34,14 @@ func (h *fileHandle) RecordPossibleLoad() {
 	}
 }
 
-func (h *fileHandle) planPossibleLoad(view *replica.View, source *snapshot) (plan readPlan, err error) {
+func (h *fileHandle) planPossibleLoad(view *replica.View, source *localstate.Snapshot) (plan readPlan, err error) {
 	v, key := h.volume, h.node.getKey(view)
-	if view.IsDisposable(key, source.version) {
+	if view.IsDisposable(key, source.Version) {
 		return plan, nil
 	}
 	found, err := v.findRecord(view, key, h.client, source)
 	if err == nil {
-		_, err = v.inheritRecordOfFormerName(view, key, h.client, source.version, &found, false)
+		_, err = v.inheritRecordOfFormerName(view, key, h.client, source.Version, &found, false)
 	}
 	switch {
 	case err != nil:
@@ -54,16 +55,16 @@ func (h *fileHandle) planPossibleLoad(view *replica.View, source *snapshot) (pla
 		}
 		return plan, nil
 	case found.state == conflict.RecordNone: // The cache may have the data from another name or user.
-		own, err := v.getOwnRecord(view, key, h.client)
-		if own.GetSaveId() != source.version.SaveId {
-			plan = readPlan{key: key, loaded: newLoadRecord(source.version), countsLoad: true}
+		own, err := v.localState.GetLoadRecord(view, key, h.client)
+		if own.GetSaveId() != source.Version.SaveId {
+			plan = readPlan{key: key, loaded: newLoadRecord(source.Version), countsLoad: true}
 			plan.loaded.IsPossibleLoad, plan.loaded.Time, plan.loaded.Address = true, v.now().UnixNano(), h.client.Address
 			setPrevious(plan.loaded, nil) // Nor is it proof to a pair's member of an earlier release.
 		}
 		return plan, err
-	case found.Record.GetScannedDataId() == namespace.GetDataID(source.version): // The open stands for a second read.
-		plan, err = h.planRead(view, key, source, namespace.DataSize(source.version))
-		if plan.loaded != nil && v.namesVersion(plan.loaded, source.version) {
+	case found.Record.GetScannedDataId() == namespace.GetDataID(source.Version): // The open stands for a second read.
+		plan, err = h.planRead(view, key, source, namespace.DataSize(source.Version))
+		if plan.loaded != nil && v.namesVersion(plan.loaded, source.Version) {
 			return plan, err
 		}
 	}

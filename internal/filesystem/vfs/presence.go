@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -48,8 +49,8 @@ func (r *LockResolver) ListLockedDocuments(isConnected func(Client) bool) (docum
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	results := map[*record.HeldLock]resolvedLock{}
-	for lock, key := range r.volume.locks.listKeys() {
-		client := decodeClient(lock.Client)
+	for lock, key := range r.volume.localState.Locks.ListKeys() {
+		client := localstate.DecodeClient(lock.Client)
 		if !isConnected(client) {
 			continue
 		}
@@ -66,19 +67,6 @@ func (r *LockResolver) ListLockedDocuments(isConnected func(Client) bool) (docum
 	}
 	r.results = results
 	return documents
-}
-
-// listKeys returns the name of the lock file of each record.
-func (l *heldLocks) listKeys() map[*record.HeldLock]namespace.Key {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	keys := map[*record.HeldLock]namespace.Key{}
-	for owner, locks := range l.byOwner {
-		for name, lock := range locks {
-			keys[lock] = namespace.Key{DirectoryID: owner.directoryID, Name: name}
-		}
-	}
-	return keys
 }
 
 // findLockedName returns the folded name of the document of the lock file at key, or "". Office and InDesign shorten
@@ -110,7 +98,7 @@ func (v *Volume) findLockedName(key namespace.Key, lock *record.HeldLock) (folde
 				if afterName = namespace.FoldName(name); child.Directory != nil || !isDocument(afterName) {
 					continue
 				}
-				loaded, _ := v.getOwnRecord(view, namespace.Key{DirectoryID: key.DirectoryID, Name: afterName}, decodeClient(lock.Client))
+				loaded, _ := v.localState.GetLoadRecord(view, namespace.Key{DirectoryID: key.DirectoryID, Name: afterName}, localstate.DecodeClient(lock.Client))
 				if foldedName == "" || loaded != nil {
 					foldedName = afterName
 				}
@@ -138,7 +126,7 @@ func (v *Volume) listWritableNames(directoryID uint64, client *record.ClientIden
 	})
 	for file, name := range namesByFile {
 		file.mu.Lock()
-		if slices.ContainsFunc(file.handles, func(h *fileHandle) bool { return h.canWrite && matchesClient(client, h.client) }) {
+		if slices.ContainsFunc(file.handles, func(h *fileHandle) bool { return h.canWrite && localstate.MatchesClient(client, h.client) }) {
 			names = append(names, name)
 		}
 		file.mu.Unlock()
@@ -183,7 +171,7 @@ func (h *fileHandle) MayHaveLoaded() bool {
 			return err
 		}
 		key := h.node.getKey(view)
-		found, err := h.volume.findRecord(view, key, h.client, h.volume.newSnapshot(&record.NameState{}, shown))
+		found, err := h.volume.findRecord(view, key, h.client, h.volume.localState.NewSnapshot(&record.NameState{}, shown))
 		if mayHaveLoaded = found.state != conflict.RecordNone; mayHaveLoaded || err != nil {
 			return err
 		}

@@ -60,17 +60,17 @@ func (b *branch) isOverwriteContinued() bool {
 	}
 	// A program that fills the records of a file in order sends the same requests without end, and its flush must be published.
 	flushed, isOverdue := b.flushedChange.written, b.volume.now().Sub(b.firstFlushTime).Abs() >= openfile.HiddenTimeout
-	if isOverdue || !b.flushed.GetIsDataModified() || len(flushed) != 1 || flushed[0].start > 0 || flushed[0].end >= namespace.DataSize(b.base.version) {
+	if isOverdue || !b.flushed.GetIsDataModified() || len(flushed) != 1 || flushed[0].Start > 0 || flushed[0].End >= namespace.DataSize(b.base.Version) {
 		return false
 	}
 	s := b.findDeviceSession("", b.flushedBy.client)
-	return s.isDirty() && len(s.evidence.written) == 1 && s.evidence.written[0].end > flushed[0].end
+	return s.isDirty() && len(s.evidence.written) == 1 && s.evidence.written[0].End > flushed[0].End
 }
 
 // isLogAppend reports whether c is a closed append to a version of this site. The timer already limits the versions of
 // a log that stays open. It needs node.mu.
 func (b *branch) isLogAppend(c *commit) bool {
-	return c.change.isAppend && c.change.isClosed && b.base.isLocalSave()
+	return c.change.isAppend && c.change.isClosed && b.base.IsLocalSave()
 }
 
 // countLogAppend precedes the version of c, in a transaction on the file's directory. It needs node.mu.
@@ -80,7 +80,7 @@ func (b *branch) countLogAppend(c *commit) {
 	if appends, exists := limiters.Get(key); b.isLogAppend(c) {
 		appends.RecordEvent(b.volume.now())
 		limiters.Set(key, appends, entryBytes+len(key.Name))
-	} else if exists && !b.base.isLocalSave() { // Offices that take turns must see each other's rows at once.
+	} else if exists && !b.base.IsLocalSave() { // Offices that take turns must see each other's rows at once.
 		limiters.Remove(key)
 	}
 }
@@ -219,14 +219,14 @@ func (v *Volume) releaseStoredBase(b *branch) (isPending bool) {
 	if b.isNew || b.referenceCount == 1 { // That reference is the timer's.
 		return false
 	}
-	stored, isPending := v.config.Cache.GetStoredForm(b.base.version.Content)
+	stored, isPending := v.config.Cache.GetStoredForm(b.base.Version.Content)
 	if stored != nil {
 		for _, stream := range b.streams {
-			stream.replaceSealed(b.base.version.Content, stored)
+			stream.replaceSealed(b.base.Version.Content, stored)
 		}
 		base := *b.base
-		base.version = namespace.CopyVersion(base.version)
-		base.version.Content = stored
+		base.Version = namespace.CopyVersion(base.Version)
+		base.Version.Content = stored
 		b.setBase(&base)
 	}
 	return isPending
@@ -270,7 +270,7 @@ func (b *branch) waitForOverwrite(ctx context.Context, client Client) {
 			return false
 		}
 		s := b.findDeviceSession("", *b.flushedOverwriter)
-		return s != nil && !s.isDirty() && s.unfinished.isOverwrite && s.unfinished.base.GetSaveId() == b.base.version.GetSaveId()
+		return s != nil && !s.isDirty() && s.unfinished.isOverwrite && s.unfinished.base.GetSaveId() == b.base.Version.GetSaveId()
 	}
 	for backoff := (platform.Backoff{Minimum: time.Millisecond, Maximum: overwritePollInterval}); isUndecided(); hasWaited = true {
 		if v.draftsByClient.hasRecentExpiry(client, v.now()) || backoff.Sleep(ctx, v.config.Runtime) != nil {

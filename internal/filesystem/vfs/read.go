@@ -93,7 +93,7 @@ func (h *fileHandle) readData(ctx context.Context, buffer []byte, offset int64) 
 		if len(s.stream.pendingEffects) == 0 && !s.state.NeedsMerge() {
 			parts, _ := s.state.Read(requested)
 			captured := s.stream.captureParts(parts)
-			base := b.base.version
+			base := b.base.Version
 			isBaseData := h.isDataStream() && !b.isNew && len(captured) == 1 && captured[0].sealed == base.Content
 			file.mu.Unlock()
 			count, err := h.volume.readParts(ctx, captured, buffer)

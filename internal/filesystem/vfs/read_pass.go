@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/record"
 )
@@ -14,7 +15,7 @@ import (
 
 // readPass is what a handle has read since it last read offset 0.
 type readPass struct {
-	ranges rangeSet
+	ranges byterange.Set
 	// lastEnd is the end of the last read that did not use superseded, and lastSequence its plannedRead.sequence.
 	lastEnd      int64
 	lastSequence uint64
@@ -50,11 +51,11 @@ func (h *fileHandle) recordPassRead(plan plannedRead, count int) {
 	if !h.tracksReadPass() || count == 0 {
 		return
 	}
-	if p.ranges.add(start, end); plan.sequence > p.lastSequence {
+	if p.ranges.Add(start, end); plan.sequence > p.lastSequence {
 		p.lastEnd, p.lastSequence = end, plan.sequence
 	}
 	p.hasUnflushedBytes = p.hasUnflushedBytes || h.session != nil && slices.ContainsFunc(h.session.stream.sessions, func(s *session) bool {
-		return s.isDirty() && (s.hasEmptied || s.evidence.written.listGaps(start, end).countBytes() < end-start)
+		return s.isDirty() && (s.hasEmptied || s.evidence.written.ListGaps(start, end).CountBytes() < end-start)
 	})
 }
 
@@ -82,13 +83,13 @@ func (h *fileHandle) supersedeReadPass(writer *session, c change, hasWriterLocke
 		return
 	}
 	written := slices.Clone(writer.evidence.written)
-	written.add(c.Start, c.End)
+	written.Add(c.Start, c.End)
 	isEmptying := c.isResize && c.End == 0
 	if p.superseded == nil {
 		version := h.getCommittedData()
-		isPrefix := len(p.ranges) == 1 && p.ranges[0].start == 0
-		isRewritten := isEmptying || isPrefix && len(written.listGaps(0, p.lastEnd+1)) == 0
-		if !isRewritten || p.hasUnflushedBytes || p.ranges.countBytes() >= namespace.DataSize(version) {
+		isPrefix := len(p.ranges) == 1 && p.ranges[0].Start == 0
+		isRewritten := isEmptying || isPrefix && len(written.ListGaps(0, p.lastEnd+1)) == 0
+		if !isRewritten || p.hasUnflushedBytes || p.ranges.CountBytes() >= namespace.DataSize(version) {
 			return
 		}
 		h.volume.config.Cache.Retain(version.Content)
@@ -96,7 +97,7 @@ func (h *fileHandle) supersedeReadPass(writer *session, c change, hasWriterLocke
 	}
 	old := p.superseded
 	old.hasWriterLocked = old.hasWriterLocked || hasWriterLocked
-	old.isWhole = old.isWhole || isEmptying || old.writer == writer && 2*written.countBytes() > namespace.DataSize(old.version)
+	old.isWhole = old.isWhole || isEmptying || old.writer == writer && 2*written.CountBytes() > namespace.DataSize(old.version)
 }
 
 // getCommittedData returns the version that h reads, without unflushed writes.
@@ -166,7 +167,7 @@ func (h *fileHandle) PlanRead(buffer []byte, offset int64) func(context.Context)
 	p := &h.pass
 	p.plannedCount++
 	plan := plannedRead{sequence: p.plannedCount, offset: min(offset, MaxFileSize), length: int64(len(buffer))}
-	if h.planSupersededRead(&plan); plan.version == nil && offset == 0 && len(buffer) > 0 && len(p.ranges) > 0 && p.ranges[0].start == 0 {
+	if h.planSupersededRead(&plan); plan.version == nil && offset == 0 && len(buffer) > 0 && len(p.ranges) > 0 && p.ranges[0].Start == 0 {
 		p.ranges, p.hasUnflushedBytes = p.ranges[:0], false
 	}
 	return func(ctx context.Context) (int, error) { return h.executePlannedRead(ctx, buffer, plan) }

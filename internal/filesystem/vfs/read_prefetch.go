@@ -72,7 +72,7 @@ func (h *fileHandle) getSnapshotSize() int64 {
 	if h.isClosed {
 		return 0
 	}
-	return namespace.DataSize(h.getSnapshot().version)
+	return namespace.DataSize(h.getSnapshot().Version)
 }
 
 // GetPrefetchStatistics returns the counters of the downloads that no client has asked for.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sitefs/internal/filesystem/fallback"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -20,7 +21,7 @@ func (v *Volume) RecordBaseLoss(ctx context.Context, lastUseTime int64) error {
 	err := v.update(func(t *transaction) error {
 		t.AllowOverflow()
 		now := v.now().UnixNano() // The other machine's clock may have been ahead.
-		t.putRecord(makeLocalKey(lossTable, 0), &record.BaseLoss{Time: now, LastUseTime: min(lastUseTime, now)})
+		t.PutRecord(localstate.MakeKey(localstate.LossTable, 0), &record.BaseLoss{Time: now, LastUseTime: min(lastUseTime, now)})
 		return nil
 	})
 	if err != nil {
@@ -31,16 +32,16 @@ func (v *Volume) RecordBaseLoss(ctx context.Context, lastUseTime int64) error {
 
 // mayPeerHaveOlderRecord reports whether a pair's other member, which may still be serving, may have an unmerged
 // record of a version older than s. s is nil if any record counts.
-func (v *Volume) mayPeerHaveOlderRecord(s *snapshot) bool {
+func (v *Volume) mayPeerHaveOlderRecord(s *localstate.Snapshot) bool {
 	if s != nil && v.config.GetSplitTime != nil {
 		splitTime, position := v.config.GetSplitTime(), v.config.GetSplitPosition()
 		// Another office may have stored s long after its save. A pending change, such as the delete in a save, hides its position.
-		mayPeerLackVersion := s.version.SaveTime > splitTime-int64(replica.ArrivalWindow) || position != 0 && (s.sequence == 0 || s.sequence > position)
+		mayPeerLackVersion := s.Version.SaveTime > splitTime-int64(replica.ArrivalWindow) || position != 0 && (s.Sequence == 0 || s.Sequence > position)
 		switch {
 		case splitTime == 0:
-		case s.isLocalSave() && s.localSaveTime < splitTime:
+		case s.IsLocalSave() && s.LocalSaveTime < splitTime:
 			return false // The peer has served nothing older since, and its earlier records came with that of the save.
-		case mayPeerLackVersion && !v.isExpired(splitTime):
+		case mayPeerLackVersion && !v.localState.IsExpired(splitTime):
 			return true
 		}
 	}
@@ -54,8 +55,8 @@ func (v *Volume) getBaseLoss(view *replica.View, includesPeer bool) (*record.Bas
 		now := v.now().UnixNano()
 		return &record.BaseLoss{Time: now, LastUseTime: now}, nil
 	}
-	loss, err := getRecord[record.BaseLoss](view, makeLocalKey(lossTable, 0))
-	if loss == nil || v.isExpired(loss.Time) {
+	loss, err := localstate.Get[record.BaseLoss](view, localstate.MakeKey(localstate.LossTable, 0))
+	if loss == nil || v.localState.IsExpired(loss.Time) {
 		return nil, err
 	}
 	return loss, nil
@@ -72,12 +73,12 @@ func (v *Volume) isLockRecordLost(view *replica.View, key namespace.Key, client 
 }
 
 // mayHaveLostRecord reports whether a lost disk may have had a record of a version older than s.
-func (v *Volume) mayHaveLostRecord(view *replica.View, s *snapshot) (bool, error) {
+func (v *Volume) mayHaveLostRecord(view *replica.View, s *localstate.Snapshot) (bool, error) {
 	loss, err := v.getBaseLoss(view, v.mayPeerHaveOlderRecord(s))
 	// The second lifetime is for a save that arrived late.
-	if loss == nil || v.getAge(s.version.SaveTime) > 2*recordLifetime {
+	if loss == nil || v.getAge(s.Version.SaveTime) > 2*localstate.Lifetime {
 		return false, err
 	}
 	// Deleted content matters only if the delete can be a step of the save that is being checked.
-	return s.tombstone == nil || time.Duration(loss.LastUseTime-s.tombstone.SaveTime) <= fallback.MaxRetryDelay, nil
+	return s.Tombstone == nil || time.Duration(loss.LastUseTime-s.Tombstone.SaveTime) <= fallback.MaxRetryDelay, nil
 }

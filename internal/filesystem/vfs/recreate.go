@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/storage/record"
@@ -15,7 +16,7 @@ import (
 
 // Some applications save by deleting the document and creating it again. If the new file is refused,
 // abandoned or lost in a crash, the delete is undone, so that a failed save leaves the last version as
-// in every other style. From the create until the first flush or close, deletedTable has that version.
+// in every other style. From the create until the first flush or close, DeletedTable has that version.
 
 // deletedFile is a version that a client has just deleted. It retains the content until it expires.
 type deletedFile struct {
@@ -26,7 +27,7 @@ type deletedFile struct {
 	isRecreateRefused bool
 	// requestTime is when the delete became pending. Nobody could change the file's access rights since.
 	requestTime int64
-	// undoID is that of the record in deletedTable by which another process undoes a refused save, or 0.
+	// undoID is that of the record in DeletedTable by which another process undoes a refused save, or 0.
 	undoID uint64
 }
 
@@ -73,7 +74,7 @@ func (v *Volume) expireDelete(ctx context.Context, deleted *deletedFile) (isDone
 	}
 	if deleted.undoID != 0 && ctx.Err() == nil {
 		v.updateRecords(func(t *transaction) error {
-			t.PutLocal(makeLocalKey(deletedTable, deleted.undoID), nil)
+			t.PutLocal(localstate.MakeKey(localstate.DeletedTable, deleted.undoID), nil)
 			return nil
 		})
 	}
@@ -110,7 +111,7 @@ func (t *transaction) beginRecreate(b *branch, deleted *record.Draft) {
 		return
 	}
 	deleted.Id = b.metadata.FileId // Recovery finds the draft of b by it.
-	t.putRecord(makeLocalKey(deletedTable, deleted.Id), deleted)
+	t.PutRecord(localstate.MakeKey(localstate.DeletedTable, deleted.Id), deleted)
 	t.onCommit(func() {
 		t.volume.config.Cache.Retain(deleted.Version.Content)
 		b.deleted = deleted // No other task knows b yet.
@@ -120,7 +121,7 @@ func (t *transaction) beginRecreate(b *branch, deleted *record.Draft) {
 // endRecreate makes the delete that preceded b final.
 func (t *transaction) endRecreate(b *branch) {
 	if b.deleted != nil {
-		t.removeDraftRecord(deletedTable, b.deleted)
+		t.removeDraftRecord(localstate.DeletedTable, b.deleted)
 		t.onCommit(b.forgetDeleted)
 	}
 }
@@ -167,7 +168,7 @@ func (v *Volume) restoreDurably(ctx context.Context, deleted *record.Draft) erro
 	if deleted == nil {
 		return nil
 	}
-	return errors.Join(v.recoverSaves(deletedTable, []*record.Draft{deleted}), v.sync(ctx))
+	return errors.Join(v.recoverSaves(localstate.DeletedTable, []*record.Draft{deleted}), v.sync(ctx))
 }
 
 // restoreDeleted saves the version of deleted again, unless another site has changed the name since.
@@ -188,14 +189,14 @@ func (t *transaction) restoreDeleted(deleted *record.Draft) error {
 
 // saveRestoredFile puts version at key, which shows its tombstone.
 func (t *transaction) saveRestoredFile(key namespace.Key, version *record.Version) error {
-	state, err := getNameState(t.View, key)
+	state, err := localstate.GetNameState(t.View, key)
 	if err != nil {
 		return err
 	}
 	if state.Served, err = t.SaveFile(key.DirectoryID, version); err != nil {
 		return err
 	}
-	t.putNameState(key, state)
+	t.PutNameState(key, state)
 	t.onCommit(func() { t.volume.config.Pins.RecordChange(key) })
 	t.emit(Event{Kind: EventAdded, Path: t.GetChildPath(key.DirectoryID, version.Name)})
 	return nil

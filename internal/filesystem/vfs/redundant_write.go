@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/record"
 )
@@ -24,7 +25,7 @@ func (t *transaction) isRedundantWrite(draft *record.Draft, shown *record.Versio
 	}
 	saved = namespace.CopyVersion(saved)
 	saved.Site = t.volume.config.Replica.Site()
-	return true, t.keepUnmerged(replacement{decodeClient(draft.Client), draft.DirectoryId, saved, replacesState})
+	return true, t.keepUnmerged(replacement{localstate.DecodeClient(draft.Client), draft.DirectoryId, saved, replacesState})
 }
 
 // isOutdatedUndo reports whether draft restores what its handle opened by a partial write, although another

@@ -18,7 +18,7 @@ func (h *fileHandle) traceRead(mayRead ReadCheck, offset, length int64) (isListe
 	h.node.mu.Lock()
 	var version *record.Version
 	if source := h.getSnapshot(); source != nil && !h.isClosed && h.isDataStream() {
-		version = source.version
+		version = source.Version
 	}
 	h.node.mu.Unlock()
 	if !namespace.IsLive(version) || offset >= namespace.DataSize(version) {

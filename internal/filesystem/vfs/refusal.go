@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/filesystem/statecodec"
@@ -41,6 +42,7 @@ func (s *session) visitRefusalCause(c *statecodec.Codec) {
 func (h *fileHandle) RecordRefusedWrite(offset, length int64) {
 	h.recordRefusal(newWrite(offset, length))
 }
+
 func (h *fileHandle) RecordRefusedResize(size int64) { h.recordRefusal(newResize(size)) }
 
 func (h *fileHandle) recordRefusal(c change) {
@@ -74,8 +76,8 @@ func (h *fileHandle) RecordSkippedWrite(offset, length int64) {
 	defer h.confirmChange()
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
-	if h.canWrite && !h.isClosed && len(h.session.evidence.skipped) < maxRangeCount {
-		h.session.evidence.skipped.add(offset, offset+length)
+	if h.canWrite && !h.isClosed && len(h.session.evidence.skipped) < byterange.MaxCount {
+		h.session.evidence.skipped.Add(offset, offset+length)
 	}
 }
 
@@ -83,7 +85,7 @@ func (h *fileHandle) RecordSkippedWrite(offset, length int64) {
 func (c *commit) reportSkippedWrites() error {
 	s, b := c.session, c.session.stream.branch
 	b.node.mu.Lock()
-	head, needsNotice := b.base.version, len(s.evidence.skipped) > 0 && !b.isNew
+	head, needsNotice := b.base.Version, len(s.evidence.skipped) > 0 && !b.isNew
 	b.node.mu.Unlock()
 	if !needsNotice {
 		return nil
@@ -108,17 +110,17 @@ func (s *session) refuseSkippedWritesOfSave() {
 	}
 	attempted := slices.Clone(evidence.written)
 	for _, r := range evidence.skipped {
-		attempted.add(r.start, r.end)
+		attempted.Add(r.Start, r.End)
 	}
-	position, _ := findVersionSegment(b.base.version, s.stream.name)
-	keptBytes := position.size - evidence.written.clip(position.size).countBytes()
-	if len(attempted) > 1 || attempted[0].start > 0 || conflict.KeepsOtherBytes(keptBytes, position.size) {
+	position, _ := findVersionSegment(b.base.Version, s.stream.name)
+	keptBytes := position.size - evidence.written.Clip(position.size).CountBytes()
+	if len(attempted) > 1 || attempted[0].Start > 0 || conflict.KeepsOtherBytes(keptBytes, position.size) {
 		return
 	}
 	if !s.state.IsIncomplete() {
 		s.refusalErr = ErrIncompleteSave
 	}
 	for _, r := range evidence.skipped {
-		s.state.RefuseWrite(openfile.Range{Start: r.start, End: r.end})
+		s.state.RefuseWrite(openfile.Range{Start: r.Start, End: r.End})
 	}
 }

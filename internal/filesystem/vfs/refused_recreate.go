@@ -3,6 +3,7 @@ package vfs
 import (
 	"context"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -53,7 +54,7 @@ func (t *transaction) recordRefusedSave(deleted *deletedFile) error {
 	undo := t.volume.planUndo(deleted)
 	defer t.volume.config.Cache.Release(undo.Version.Content)
 	undo.Version.Metadata, undo.IsRecreateRefused, deleted.undoID = metadata, true, undo.Id
-	t.putRecord(makeLocalKey(deletedTable, undo.Id), undo)
+	t.PutRecord(localstate.MakeKey(localstate.DeletedTable, undo.Id), undo)
 	return nil
 }
 

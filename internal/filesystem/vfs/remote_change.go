@@ -73,9 +73,9 @@ func describeKnownVersion(version *record.Version) *record.Version {
 // hasMissedRemoteChange reports whether the version that the name shows may be from a change by another site which the
 // file's record lacks.
 func (r *reopening) hasMissedRemoteChange() bool {
-	shown := r.current.version
+	shown := r.current.Version
 	isPlanned := slices.ContainsFunc(r.PlannedSaves, func(plan *record.PlannedSave) bool { return plan.SaveId == shown.SaveId })
-	isOwnData := r.current.isLocalSave() && namespace.GetDataID(shown) == shown.SaveId
+	isOwnData := r.current.IsLocalSave() && namespace.GetDataID(shown) == shown.SaveId
 	return shown.SaveId != r.Known.GetSaveId() && !isPlanned && !isOwnData
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
@@ -19,7 +20,7 @@ import (
 // for savestep.GapTimeout.
 type removal struct {
 	removalKey
-	removed *snapshot
+	removed *localstate.Snapshot
 	found   deviceRecord
 }
 
@@ -42,17 +43,17 @@ func (r *removalTable) listRemovals(key removalKey) []*removal {
 
 // rememberRemoval runs before client takes shown from key.
 func (t *transaction) rememberRemoval(client Client, key namespace.Key, shown replica.Node) error {
-	state, err := getNameState(t.View, key)
-	if isOwnLockFile := namespace.IsDisposable(key.Name, shown.Version) && isWrittenBy(shown.Version, client); err != nil || isOwnLockFile {
+	state, err := localstate.GetNameState(t.View, key)
+	if isOwnLockFile := namespace.IsDisposable(key.Name, shown.Version) && localstate.IsWrittenBy(shown.Version, client); err != nil || isOwnLockFile {
 		return err
 	}
 	v := t.volume
-	added := &removal{removalKey: removalKey{client, key}, removed: v.newSnapshot(state, shown)}
+	added := &removal{removalKey: removalKey{client, key}, removed: v.localState.NewSnapshot(state, shown)}
 	if added.found, err = v.findRecord(t.View, key, client, added.removed); err != nil {
 		return err
 	}
 	// Users delete whole trees that they never opened.
-	isPlainDelete := added.found.state == conflict.RecordNone && !shown.IsPending && !added.removed.isRecent
+	isPlainDelete := added.found.state == conflict.RecordNone && !shown.IsPending && !added.removed.IsRecent
 	if added.found.state == conflict.RecordCurrent || isPlainDelete || added.found.hasMovedAside(shown.Version) {
 		return nil
 	}
@@ -75,7 +76,7 @@ func (v *Volume) expireRemoval(_ context.Context, expired *removal) (isDone bool
 		}
 		return nil
 	})
-	v.config.Cache.Release(expired.removed.version.Content)
+	v.config.Cache.Release(expired.removed.Version.Content)
 	return true
 }
 
@@ -94,7 +95,7 @@ func (t *transaction) protectRemoved(save overwrite) (markedSaveID uint64, err e
 	}
 	hasRaced := namespace.IsLive(save.shown.Version) && !found.state.HasVersion()
 	for _, r := range removals {
-		version := r.removed.version
+		version := r.removed.Version
 		if v.haveSameData(version, namespace.GetLastLive(save.shown.Version)) || v.haveSameData(version, save.incoming) {
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/filesystem/savestep"
@@ -115,7 +116,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 		}
 		return version, nil
 	}
-	var renamed *snapshot
+	var renamed *localstate.Snapshot
 	if target.key == sourceKey {
 		_, err = rename()
 	} else {
@@ -133,7 +134,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	t.emitLocal(h, &h.client, Event{Kind: EventRenamed, Path: t.GetChildPath(target.key.DirectoryID, target.name), OldPath: h.getPath(t.View)})
 	movedAside := file.movedAside
 	if renamed != nil {
-		movedAside = t.deriveMovedAside(h, source.Version, target.key, renamed.version)
+		movedAside = t.deriveMovedAside(h, source.Version, target.key, renamed.Version)
 	}
 	t.onCommit(func() {
 		file.setMovedAside(movedAside)
@@ -145,7 +146,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	if renamed == nil {
 		err = t.preserveArrival(sourceKey, source, false)
 	} else {
-		t.assignName(file, target.key, renamed.version)
+		t.assignName(file, target.key, renamed.Version)
 		err = t.recordRemoval(h.client, sourceKey, source, savestep.IsRenameAside(t, sourceKey, target.key))
 	}
 	return errors.Join(err, t.releaseLock(h.client, sourceKey))
@@ -187,7 +188,7 @@ func (t *transaction) deriveMovedAside(h *fileHandle, source *record.Version, ta
 // since the file was moved aside, that save was meant for its former name, and gets a conflict copy there.
 func (t *transaction) protectMovedAsideSave(file *node, version *record.Version) error {
 	moved := file.movedAside
-	if moved == nil || t.volume.haveSameData(moved.unchanged, version) || isWrittenBy(version, moved.client) {
+	if moved == nil || t.volume.haveSameData(moved.unchanged, version) || localstate.IsWrittenBy(version, moved.client) {
 		return nil
 	}
 	// A file and all its backups are one document, so the node also shows the backups that other sites make later.
@@ -206,7 +207,7 @@ func (t *transaction) protectMovedAsideSave(file *node, version *record.Version)
 // the delete. A backup keeps its name. It needs the operationLock.
 func (h *fileHandle) protectSaveAtClose(ctx context.Context) error {
 	file := h.node
-	if file.movedAside == nil || file.movedAside.client.isSameDevice(h.client) {
+	if file.movedAside == nil || file.movedAside.client.IsSameDevice(h.client) {
 		return nil
 	}
 	return h.volume.updateDurably(ctx, func(t *transaction) error {
@@ -228,7 +229,7 @@ func (v *Volume) findPredecessor(shown *record.Version) *record.Version {
 }
 
 // followRename points the node's handles and copies of source at the version under the new name.
-func (v *Volume) followRename(file *node, source *record.Version, renamed *snapshot, spelling pathSpelling) {
+func (v *Volume) followRename(file *node, source *record.Version, renamed *localstate.Snapshot, spelling pathSpelling) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	for _, handle := range file.handles {
@@ -243,15 +244,15 @@ func (v *Volume) followRename(file *node, source *record.Version, renamed *snaps
 		}
 	}
 	for _, b := range file.branches {
-		if !b.isNew && b.base.version.SaveId == source.SaveId {
+		if !b.isNew && b.base.Version.SaveId == source.SaveId {
 			b.setBase(renamed)
 		}
 	}
 	for _, handle := range file.handles {
-		if handle.pinned != nil && handle.pinned.version.SaveId == source.SaveId {
-			version := namespace.CopyVersion(renamed.version)
-			version.Content = handle.pinned.version.Content // The handle retains this one.
-			handle.pinned = &snapshot{version: version}
+		if handle.pinned != nil && handle.pinned.Version.SaveId == source.SaveId {
+			version := namespace.CopyVersion(renamed.Version)
+			version.Content = handle.pinned.Version.Content // The handle retains this one.
+			handle.pinned = &localstate.Snapshot{Version: version}
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
@@ -23,66 +24,15 @@ const replacedPageSize = 256
 // maxReplacementDelay is how soon a renamed directory must get a successor to count as replaced and not as kept.
 const maxReplacementDelay = time.Hour
 
-func makeVacatedKey(key namespace.Key, client Client) []byte {
-	return makeLocalKey(vacatedTable, key.DirectoryID, key.Name, client.User)
-}
-
 // recordVacatedName runs when client renames or removes directory.
 func (t *transaction) recordVacatedName(client Client, directory *record.Directory) {
-	t.putRecord(makeVacatedKey(namespace.GetDirectoryKey(directory), client), &record.VacatedName{
+	t.PutRecord(localstate.MakeVacatedKey(namespace.GetDirectoryKey(directory), client), &record.VacatedName{
 		Time: t.volume.now().UnixNano(), DirectoryId: directory.Id, Position: t.Position(), ClientGuid: client.GUID[:], EarlySaveIds: t.ListEarlySaveIDsBeneath(directory.Id),
 	})
 }
 
-// listVacatedDirectories returns the directories that the user has taken from a path, directly or with an
-// ancestor. The path is that of directoryID, followed by the folded names, last first.
-func listVacatedDirectories(view *replica.View, client Client, directoryID uint64, names ...string) (former []*record.VacatedName, err error) {
-	var keys []namespace.Key
-	for _, name := range names {
-		keys = append(keys, namespace.Key{Name: name})
-	}
-	if len(keys) > 0 {
-		keys[len(keys)-1].DirectoryID = directoryID
-	}
-	for directoryID != namespace.RootID && len(keys) < MaxPathDepth {
-		directory, err := view.GetDirectory(directoryID)
-		if directory == nil {
-			return nil, err
-		}
-		keys, directoryID = append(keys, namespace.GetDirectoryKey(directory)), directory.ParentId
-	}
-	for _, key := range slices.Backward(keys) {
-		vacated, err := getRecord[record.VacatedName](view, makeVacatedKey(key, client))
-		if err != nil {
-			return nil, err
-		}
-		children := []*record.VacatedName{vacated}
-		for _, parent := range former {
-			childKey := namespace.Key{DirectoryID: parent.DirectoryId, Name: key.Name}
-			vacated, recordErr := getRecord[record.VacatedName](view, makeVacatedKey(childKey, client))
-			child, err := view.Lookup(childKey)
-			if err = errors.Join(err, recordErr); err != nil {
-				return nil, err
-			}
-			if childKey != key {
-				children = append(children, vacated, &record.VacatedName{
-					DirectoryId: child.Directory.GetId(), Time: parent.Time, Position: parent.Position, ClientGuid: parent.ClientGuid, EarlySaveIds: parent.EarlySaveIds,
-				})
-			}
-		}
-		former = nil
-		for _, child := range children {
-			isListed := func(other *record.VacatedName) bool { return other.DirectoryId == child.DirectoryId }
-			if child.GetDirectoryId() != 0 && !slices.ContainsFunc(former, isListed) {
-				former = append(former, child)
-			}
-		}
-	}
-	return former, nil
-}
-
 // wasTakenFromPath reports whether the last live version of shown was in the directory when that left its path,
-// and the user has deleted it or may be about to. localSaveTime is that of its snapshot.
+// and the user has deleted it or may be about to. LocalSaveTime is that of its snapshot.
 func (v *Volume) wasTakenFromPath(shown replica.Node, localSaveTime int64, vacated *record.VacatedName) bool {
 	// The clock of another site may be ahead, which also raises the times of later changes. A local save has no feed position yet.
 	saveTime := namespace.GetLastLive(shown.Version).SaveTime
@@ -105,14 +55,14 @@ func (t *transaction) protectReplacedPath(save overwrite) error {
 	if save.key.DirectoryID == namespace.RootID || !isSharedWithSites(save.key) || save.draft != nil && !save.draft.IsDataModified {
 		return nil
 	}
-	if own, err := t.GetLocal(makeLoadKey(save.key, save.client)); len(own) > 0 || err != nil {
+	if own, err := t.GetLocal(localstate.MakeLoadKey(save.key, save.client)); len(own) > 0 || err != nil {
 		return err
 	}
-	former, err := listVacatedDirectories(t.View, save.client, save.key.DirectoryID)
+	former, err := localstate.ListVacatedDirectories(t.View, save.client, save.key.DirectoryID)
 	if len(former) == 0 {
 		return err
 	}
-	return t.protectFormerFiles(save, former, listPathHashes(t.View, save.key.DirectoryID))
+	return t.protectFormerFiles(save, former, localstate.ListPathHashes(t.View, save.key.DirectoryID))
 }
 
 // protectFormerFiles makes conflict copies beside save of the files with its name in former that it does not
@@ -133,12 +83,12 @@ func (t *transaction) protectFormerFiles(save overwrite, former []*record.Vacate
 		if version == nil || key == save.key || v.haveSameData(version, save.incoming) {
 			continue
 		}
-		state, err := getNameState(t.View, key)
+		state, err := localstate.GetNameState(t.View, key)
 		if err != nil {
 			return err
 		}
-		check := saveCheck{overwrite: overwrite{client: client, key: key, incoming: save.incoming}, replaced: v.newSnapshot(state, shown)}
-		if !v.wasTakenFromPath(shown, check.replaced.localSaveTime, vacated) {
+		check := saveCheck{overwrite: overwrite{client: client, key: key, incoming: save.incoming}, replaced: v.localState.NewSnapshot(state, shown)}
+		if !v.wasTakenFromPath(shown, check.replaced.LocalSaveTime, vacated) {
 			continue
 		}
 		candidates, err := v.listPathCandidates(t.View, key, pathHashes, client, version)
@@ -167,7 +117,7 @@ func (t *transaction) protectFormerFiles(save overwrite, former []*record.Vacate
 
 // judgeFormerFile carries out the decision on check beside key, which has the path that its replaced version had.
 func (t *transaction) judgeFormerFile(key namespace.Key, check *saveCheck) error {
-	version := check.replaced.version
+	version := check.replaced.Version
 	check.evidence.WasJudged = check.found.hasMovedAside(version)
 	if err := t.judgeReplacement(check); err != nil {
 		return err
@@ -176,7 +126,7 @@ func (t *transaction) judgeFormerFile(key namespace.Key, check *saveCheck) error
 	if check.Verdict == conflict.VerdictDiverged || isContained { // The delete of the former file, which may follow, needs no copy.
 		judged := keepEvidence(newLoadRecord(version), check.found, check.Verdict)
 		judged.IsRenamedAside, judged.Time = true, t.volume.now().UnixNano()
-		t.putRecord(makeLoadKey(check.key, check.client), judged)
+		t.PutRecord(localstate.MakeLoadKey(check.key, check.client), judged)
 	}
 	if check.Verdict == conflict.VerdictDiverged {
 		return t.applyDecision(check.Decision, replacement{client: check.client, directoryID: key.DirectoryID, version: version})
@@ -185,7 +135,7 @@ func (t *transaction) judgeFormerFile(key namespace.Key, check *saveCheck) error
 		kept := keepEvidence(newLoadRecord(version), check.found, check.Deferred)
 		kept.DeferredVerdict, kept.Time = uint32(check.Deferred), t.volume.now().UnixNano()
 		kept.ReplacedAt = &record.FileName{DirectoryId: key.DirectoryID, Name: version.Name}
-		t.putRecord(makeLoadKey(check.key, check.client), kept)
+		t.PutRecord(localstate.MakeLoadKey(check.key, check.client), kept)
 	} else if !check.evidence.IsLiveElsewhere || check.found.state != conflict.RecordNone { // Otherwise its delete schedules the review.
 		check.key = key
 		t.scheduleReview(check, platform.NewID(t.volume.config.Runtime)) // The save may have other reviews.
@@ -211,8 +161,8 @@ func (v *Volume) protectReplacedSubtree(ctx context.Context, client Client, dire
 	var former []*record.VacatedName
 	var pathHashes []uint64
 	err := v.read(func(view *replica.View) (err error) {
-		former, err = listVacatedDirectories(view, client, parentID, names...)
-		pathHashes = listPathHashes(view, parentID, names...)
+		former, err = localstate.ListVacatedDirectories(view, client, parentID, names...)
+		pathHashes = localstate.ListPathHashes(view, parentID, names...)
 		return err
 	})
 	if former = slices.DeleteFunc(former, func(vacated *record.VacatedName) bool { return vacated.DirectoryId == directoryID }); len(former) == 0 {
@@ -240,7 +190,7 @@ func (v *Volume) protectReplacedSubtree(ctx context.Context, client Client, dire
 		return err
 	}
 	// The next replacement of the path must find the records of this directory.
-	v.updateRecords(func(t *transaction) error { return t.addDevicePath(pathHashes, client, directoryID) })
+	v.updateRecords(func(t *transaction) error { return t.AddDevicePath(pathHashes, client, directoryID) })
 	return nil
 }
 

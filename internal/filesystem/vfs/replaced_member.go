@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/platform"
@@ -24,32 +25,6 @@ const maxIndexedEntryCount = 1024
 
 const maxTreeNoticeCount = 16
 
-func makeDevicePathKey(pathHash uint64, client Client) []byte {
-	return append(makeLocalKey(pathTable, pathHash, client.User), client.GUID[:]...)
-}
-
-// listPathKeys returns the keys in pathTable of pathHashes for all devices and for that of client.
-func listPathKeys(pathHashes []uint64, client Client) (localKeys [][]byte) {
-	for _, hash := range pathHashes {
-		if hash != 0 { // That of every removed directory.
-			localKeys = append(localKeys, makeLocalKey(pathTable, hash), makeDevicePathKey(hash, client))
-		}
-	}
-	return localKeys
-}
-
-// listDeviceDirectories returns the directories in which the device has used a file while they had the path with pathHashes.
-func (v *Volume) listDeviceDirectories(view *replica.View, pathHashes []uint64, client Client) (ids []uint64, err error) {
-	for _, hash := range pathHashes {
-		directories, err := getSharedRecord[record.PathDirectories](v, view, makeDevicePathKey(hash, client))
-		if err != nil {
-			return nil, err
-		}
-		ids = append(ids, directories.GetDirectoryIds()...)
-	}
-	return ids, nil
-}
-
 // indexRenamedTree lets the new path of a directory that client has renamed, and those beneath it, lead to their load records.
 func (v *Volume) indexRenamedTree(client Client, directoryID uint64) {
 	for ids, entryCount := []uint64{directoryID}, 0; len(ids) > 0 && entryCount < maxIndexedEntryCount; ids = ids[1:] {
@@ -59,7 +34,7 @@ func (v *Volume) indexRenamedTree(client Client, directoryID uint64) {
 			if children, err = t.List(id, "", maxIndexedEntryCount-entryCount); err != nil {
 				return err
 			}
-			return errors.Join(t.addDevicePath(listPathHashes(t.View, id), client, id), t.resendMemberRecords(client, id, children))
+			return errors.Join(t.AddDevicePath(localstate.ListPathHashes(t.View, id), client, id), t.resendMemberRecords(client, id, children))
 		})
 		for _, child := range children {
 			if entryCount++; child.Directory != nil {
@@ -73,7 +48,7 @@ func (v *Volume) indexRenamedTree(client Client, directoryID uint64) {
 func (t *transaction) resendMemberRecords(client Client, directoryID uint64, children []replica.Node) error {
 	for _, child := range children {
 		key := namespace.NewKey(directoryID, child.Version.GetName())
-		own, err := getRecord[record.LoadRecord](t.View, makeLoadKey(key, client))
+		own, err := localstate.Get[record.LoadRecord](t.View, localstate.MakeLoadKey(key, client))
 		if err != nil {
 			return err
 		}
@@ -90,7 +65,7 @@ func (t *transaction) resendMemberRecords(client Client, directoryID uint64, chi
 // only while another directory had it.
 func (v *Volume) hasUsedEarlierDirectory(view *replica.View, client Client, directoryID uint64, found *successor) (bool, error) {
 	for _, names := range [...][]string{found.names, found.names[len(found.names)-1:]} {
-		ids, err := v.listDeviceDirectories(view, listPathHashes(view, found.parentID, names...), client)
+		ids, err := v.localState.ListDeviceDirectories(view, localstate.ListPathHashes(view, found.parentID, names...), client)
 		if ids = slices.DeleteFunc(ids, func(id uint64) bool { return id == found.id || id == found.rootID }); len(ids) > 0 || err != nil {
 			return !slices.Contains(ids, directoryID) && !slices.Contains(ids, found.formerRootID), err
 		}
@@ -112,7 +87,7 @@ func (v *Volume) hasUsedAsMember(view *replica.View, client Client, directoryID 
 	if !wasMoved {
 		return true, nil
 	}
-	ids, err := v.listDeviceDirectories(view, listPathHashes(view, found.parentID, found.names...), client)
+	ids, err := v.localState.ListDeviceDirectories(view, localstate.ListPathHashes(view, found.parentID, found.names...), client)
 	return slices.Contains(ids, directoryID), err
 }
 
@@ -120,12 +95,12 @@ func (v *Volume) hasUsedAsMember(view *replica.View, client Client, directoryID 
 // maxIndexedEntryCount records of each directory.
 func hasOnlyEarlierRecords(view *replica.View, client Client, saveTime int64, directoryIDs ...uint64) (bool, error) {
 	var lastTime int64
-	device := makeDeviceSuffix(client)
+	device := localstate.MakeDeviceSuffix(client)
 	for _, id := range slices.Compact(directoryIDs) {
 		visitedCount := 0
-		err := view.ScanLocal(makeLocalKey(loadTable, id), func(localKey, encoded []byte) bool {
+		err := view.ScanLocal(localstate.MakeKey(localstate.LoadTable, id), func(localKey, encoded []byte) bool {
 			if bytes.Contains(localKey, device) {
-				loaded, _ := decodeRecord[record.LoadRecord](localKey, encoded) // The save of that file reports a damaged record.
+				loaded, _ := localstate.Decode[record.LoadRecord](localKey, encoded) // The save of that file reports a damaged record.
 				lastTime = max(lastTime, loaded.GetTime())
 			}
 			visitedCount++
@@ -165,7 +140,7 @@ func (t *transaction) protectReplacedMember(client Client, key namespace.Key, sh
 	if found == nil {
 		return false, err
 	}
-	if own, err := v.getOwnRecord(t.View, key, client); err != nil || own.GetReplacedAt() != nil { // judgeFormerFile has deferred its verdict.
+	if own, err := v.localState.GetLoadRecord(t.View, key, client); err != nil || own.GetReplacedAt() != nil { // judgeFormerFile has deferred its verdict.
 		return false, err
 	}
 	if hasJoined, err := t.hasJoinedAfterMove(client, key.DirectoryID, found, change); hasJoined || err != nil {
@@ -259,7 +234,7 @@ func (v *Volume) protectBackupTree(client Client, directoryID uint64) error {
 		if key = namespace.NewKey(directory.GetParentId(), directory.GetName()); path.Ext(key.Name) == "" {
 			return err
 		}
-		vacated, err := getRecord[record.VacatedName](view, makeVacatedKey(key, client))
+		vacated, err := localstate.Get[record.VacatedName](view, localstate.MakeVacatedKey(key, client))
 		if v.keptDirectoryIDs[vacated.GetDirectoryId()] && v.getAge(vacated.Time) <= savestep.GapTimeout {
 			if backup, err = view.GetDirectory(vacated.DirectoryId); backup != nil && isTemporaryDirectoryName(view, getRequestedKey(backup)) {
 				backup = nil // This save deletes it.
@@ -302,7 +277,7 @@ func (v *Volume) protectDeletedTree(client Client, directoryID uint64, isComplet
 			return err
 		}
 		key = namespace.GetDirectoryKey(directory)
-		if vacated, err = getRecord[record.VacatedName](view, makeVacatedKey(key, client)); vacated == nil {
+		if vacated, err = localstate.Get[record.VacatedName](view, localstate.MakeVacatedKey(key, client)); vacated == nil {
 			return err
 		}
 		change, err := getDirectoryChange(view, vacated.DirectoryId)
@@ -339,7 +314,7 @@ func (v *Volume) protectDeletedTree(client Client, directoryID uint64, isComplet
 func (t *transaction) judgeMember(deleted replacedMember) error {
 	v, client, found, version := t.volume, deleted.client, deleted.successor, namespace.GetLastLive(deleted.shown.Version)
 	member, memberErr := found.lookUpMember(t.View, version.Name)
-	state, err := getNameState(t.View, deleted.key)
+	state, err := localstate.GetNameState(t.View, deleted.key)
 	if err = errors.Join(err, memberErr); err != nil {
 		return err
 	}
@@ -347,8 +322,8 @@ func (t *transaction) judgeMember(deleted replacedMember) error {
 	if dropsStream = dropsStream && (version.User != client.User || version.Site != v.config.Replica.Site()); isKept && !dropsStream {
 		return nil
 	}
-	check := saveCheck{overwrite: overwrite{client: client, key: namespace.NewKey(found.id, version.Name), incoming: member}, replaced: v.newSnapshot(state, deleted.shown)}
-	candidates, err := v.listPathCandidates(t.View, deleted.key, listPathHashes(t.View, found.parentID, found.names...), client, version)
+	check := saveCheck{overwrite: overwrite{client: client, key: namespace.NewKey(found.id, version.Name), incoming: member}, replaced: v.localState.NewSnapshot(state, deleted.shown)}
+	candidates, err := v.listPathCandidates(t.View, deleted.key, localstate.ListPathHashes(t.View, found.parentID, found.names...), client, version)
 	if err == nil { // The records of the save itself, and of later ones, say nothing about what it has replaced.
 		candidates = slices.DeleteFunc(candidates, func(c conflict.Candidate) bool {
 			return member != nil && c.Record.SaveId == member.SaveId || !c.NamesCurrentVersion && c.Record.SaveTime > version.SaveTime
@@ -357,7 +332,7 @@ func (t *transaction) judgeMember(deleted replacedMember) error {
 	}
 	// An application may read a conflict copy with the other files, and does not save it.
 	isDroppedCopy := version.ConflictOf != "" && !deleted.mayBeDeliberate
-	isKnown := check.found.state.HasVersion() || check.found.hasMovedAside(version) || isWrittenBy(version, client) && version.ConflictOf == "" && member != nil
+	isKnown := check.found.state.HasVersion() || check.found.hasMovedAside(version) || localstate.IsWrittenBy(version, client) && version.ConflictOf == "" && member != nil
 	if err == nil && isKnown && member == nil {
 		isKnown, err = v.hasUsedAsMember(t.View, client, deleted.key.DirectoryID, found)
 	}
@@ -380,7 +355,7 @@ func (t *transaction) judgeMember(deleted replacedMember) error {
 		return err
 	}
 	hasEarlierPackage := deleted.isComplete && !deleted.mayBeDeliberate && isEarlierUsed
-	isStale := check.found.state != conflict.RecordNone || hasEarlierPackage || version.ConflictOf != "" || check.replaced.isRecentArrival
+	isStale := check.found.state != conflict.RecordNone || hasEarlierPackage || version.ConflictOf != "" || check.replaced.IsRecentArrival
 	if !isStale && member == nil {
 		if isAdded, err := t.countAddedMember(deleted, isEarlierUsed); err != nil {
 			return err
@@ -393,7 +368,7 @@ func (t *transaction) judgeMember(deleted replacedMember) error {
 	}
 	check.evidence.Name = conflict.ClassifyName(version.Name, version)
 	// However long the directory was kept, the device has saved an edit of an earlier version in this file's place.
-	hasStaleSave := check.found.state == conflict.RecordOther && member != nil && isWrittenBy(member, client)
+	hasStaleSave := check.found.state == conflict.RecordOther && member != nil && localstate.IsWrittenBy(member, client)
 	if check.Decision = decideCollision(carried, deleted.mayBeDeliberate && !hasStaleSave || !isStale); !isStale {
 		t.scheduleReview(&check, platform.NewID(v.config.Runtime)) // The device may have loaded the package in another office.
 	}

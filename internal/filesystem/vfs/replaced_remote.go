@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/record"
 )
@@ -17,14 +18,14 @@ func (t *transaction) findReplacedRemote(key namespace.Key, shown *record.Versio
 	if namespace.GetAuthor(last).GetSite() != t.volume.config.Replica.Site() {
 		return &record.Version{SaveId: last.SaveId, DataId: last.DataId, SaveTime: last.SaveTime, Content: last.Content, Streams: last.Streams}, nil
 	}
-	state, err := getNameState(t.View, key)
+	state, err := localstate.GetNameState(t.View, key)
 	return state.GetReplacedRemote(), err
 }
 
 // overwritesRemoteChange reports whether the patch of check overwrites, unread, a change of such a version that its device
 // lacks. It can fail like getOrigin.
 func (t *transaction) overwritesRemoteChange(check *saveCheck) (bool, error) {
-	state, err := getNameState(t.View, check.key)
+	state, err := localstate.GetNameState(t.View, check.key)
 	remote := state.GetReplacedRemote()
 	if err != nil || remote.GetSaveTime() <= check.found.Record.GetSaveTime() {
 		return false, err

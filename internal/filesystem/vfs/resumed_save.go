@@ -105,7 +105,7 @@ func (h *fileHandle) findResumableSave(start, end int64) (base *record.Version, 
 	if b == nil || b.isNew || b.flushed != nil || !h.isDataStream() || h.isClosed {
 		return nil, nil
 	}
-	base = b.base.version
+	base = b.base.Version
 	size := namespace.DataSize(base)
 	if start == 0 || start > size || end <= size {
 		return nil, nil
@@ -114,7 +114,7 @@ func (h *fileHandle) findResumableSave(start, end int64) (base *record.Version, 
 	// A rename has another data ID, which a later change of a named stream or of the metadata keeps.
 	mayBeRenamed := base.MovedFrom != nil || namespace.GetDataID(base) != base.SaveId
 	mayBeOverwritten := cutOff.GetOverwrittenDataId() == namespace.GetDataID(base) || mayBeRenamed
-	if cutOff == nil || !mayBeOverwritten || namespace.DataSize(cutOff.Version) <= size || len(h.session.evidence.written.clip(size)) > 0 {
+	if cutOff == nil || !mayBeOverwritten || namespace.DataSize(cutOff.Version) <= size || len(h.session.evidence.written.Clip(size)) > 0 {
 		return nil, nil
 	}
 	h.volume.config.Cache.Retain(base.Content)

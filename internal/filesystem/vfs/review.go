@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
@@ -19,7 +20,7 @@ import (
 
 // A review repeats the verdict on an acknowledged save, with the evidence that the acknowledgement did not
 // wait for: the user's records from other offices, and the comparison of a large or uncached file. Its record in
-// reviewTable commits with the save, and retains the content of the replaced version.
+// ReviewTable commits with the save, and retains the content of the replaced version.
 
 // reviewDelay is the time before each attempt at a review.
 const reviewDelay = 100 * time.Millisecond
@@ -32,15 +33,15 @@ type reviewQueues struct{ fetching, comparing, delayed *platform.TimerQueue[uint
 
 func makeReviewKey(review *record.SaveReview) []byte {
 	if review.IsDelayed {
-		return makeLocalKey(delayedTable, review.SaveId)
+		return localstate.MakeKey(localstate.DelayedTable, review.SaveId)
 	}
-	return makeLocalKey(reviewTable, review.SaveId)
+	return localstate.MakeKey(localstate.ReviewTable, review.SaveId)
 }
 
 func (v *Volume) loadReviews() error {
 	return v.read(func(view *replica.View) error {
 		queue := func(_ []byte, review *record.SaveReview) { v.queueReview(review) }
-		return errors.Join(scanRecords(view, []byte{reviewTable}, queue), scanRecords(view, []byte{delayedTable}, queue))
+		return errors.Join(localstate.Scan(view, []byte{localstate.ReviewTable}, queue), localstate.Scan(view, []byte{localstate.DelayedTable}, queue))
 	})
 }
 
@@ -81,12 +82,12 @@ func (t *transaction) scheduleReview(check *saveCheck, saveID uint64) {
 		mayHaveTravelled, awaitsRecords = true, t.volume.config.Loads.IsFetching(check.client.User)
 	}
 	isDelayed := !awaitsRecords && !check.isComparisonDeferred
-	if isDelayed && (!mayHaveTravelled || !needsDelayedReview(found, check.replaced.version)) {
+	if isDelayed && (!mayHaveTravelled || !needsDelayedReview(found, check.replaced.Version)) {
 		return
 	}
 	review := &record.SaveReview{
-		SaveId: saveID, DirectoryId: check.key.DirectoryID, Client: encodeClient(check.client), AwaitsRecords: awaitsRecords || isDelayed, IsDelayed: isDelayed,
-		Saved: &record.Version{Content: check.incoming.Content, Streams: check.incoming.Streams}, Replaced: check.replaced.version,
+		SaveId: saveID, DirectoryId: check.key.DirectoryID, Client: localstate.EncodeClient(check.client), AwaitsRecords: awaitsRecords || isDelayed, IsDelayed: isDelayed,
+		Saved: &record.Version{Content: check.incoming.Content, Streams: check.incoming.Streams}, Replaced: check.replaced.Version,
 		Record: found.Record, IsSameDevice: found.IsSameDevice, IsSameSite: found.IsSameSite, NamesReplaced: found.NamesCurrentVersion,
 		IsLockCurrent: evidence.Lock == conflict.LockCurrent, WasCurrent: check.Verdict == conflict.VerdictCurrent || check.owesNotice,
 		IsPartial: check.isPartial(),
@@ -94,7 +95,7 @@ func (t *transaction) scheduleReview(check *saveCheck, saveID uint64) {
 	if evidence.IsLiveElsewhere && found.state == conflict.RecordNone { // It needs no notice, only the copy for a late record.
 		review.WasCurrent = false
 	}
-	review.PathHashes = listPathHashes(t.View, check.key.DirectoryID)
+	review.PathHashes = localstate.ListPathHashes(t.View, check.key.DirectoryID)
 	t.putReview(review)
 }
 
@@ -104,7 +105,7 @@ func needsDelayedReview(found deviceRecord, replaced *record.Version) bool {
 }
 
 func (t *transaction) putReview(review *record.SaveReview) {
-	t.putRecord(makeReviewKey(review), review)
+	t.PutRecord(makeReviewKey(review), review)
 	t.onCommit(func() { t.volume.queueReview(review) })
 }
 
@@ -114,7 +115,7 @@ func (t *transaction) removeReview(review *record.SaveReview) {
 }
 
 func makeSuspendedPrefix(key namespace.Key, user string) []byte {
-	return makeLocalKey(suspendedTable, key.DirectoryID, key.Name, user)
+	return localstate.MakeKey(localstate.SuspendedTable, key.DirectoryID, key.Name, user)
 }
 
 // suspendReview keeps review for resumeReviews. The save's mark, or else the handoff period, retains the replaced version.
@@ -122,7 +123,7 @@ func (t *transaction) suspendReview(review *record.SaveReview) {
 	suspended := proto.CloneOf(review)
 	suspended.Time = t.volume.now().UnixNano()
 	key := namespace.NewKey(t.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)
-	t.putRecord(binary.BigEndian.AppendUint64(makeSuspendedPrefix(key, review.Client.User), review.SaveId), suspended)
+	t.PutRecord(binary.BigEndian.AppendUint64(makeSuspendedPrefix(key, review.Client.User), review.SaveId), suspended)
 	t.onCommit(func() { t.volume.config.Loads.ResetFetchTime(review.Client.User) }) // Only the user's own requests fetch from now on.
 }
 
@@ -130,7 +131,7 @@ func (t *transaction) suspendReview(review *record.SaveReview) {
 func (t *transaction) resumeReviews(key namespace.Key, user string) error {
 	var localKeys [][]byte
 	var reviews []*record.SaveReview
-	err := scanRecords(t.View, makeSuspendedPrefix(key, user), func(localKey []byte, review *record.SaveReview) {
+	err := localstate.Scan(t.View, makeSuspendedPrefix(key, user), func(localKey []byte, review *record.SaveReview) {
 		localKeys, reviews = append(localKeys, slices.Clone(localKey)), append(reviews, review)
 	})
 	if err != nil || len(reviews) == 0 {
@@ -149,8 +150,8 @@ func (t *transaction) resumeReviews(key namespace.Key, user string) error {
 func (v *Volume) runReview(ctx context.Context, saveID uint64) (isDone bool) {
 	var review *record.SaveReview
 	err := v.read(func(view *replica.View) (err error) {
-		if review, err = getRecord[record.SaveReview](view, makeLocalKey(reviewTable, saveID)); review == nil && err == nil {
-			review, err = getRecord[record.SaveReview](view, makeLocalKey(delayedTable, saveID))
+		if review, err = localstate.Get[record.SaveReview](view, localstate.MakeKey(localstate.ReviewTable, saveID)); review == nil && err == nil {
+			review, err = localstate.Get[record.SaveReview](view, localstate.MakeKey(localstate.DelayedTable, saveID))
 		}
 		return err
 	})
@@ -197,7 +198,7 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 		}
 	}
 	// A save with any other evidence for or against it has no review.
-	client := decodeClient(review.Client)
+	client := localstate.DecodeClient(review.Client)
 	evidence := conflict.Evidence{BaseEvidence: found.describeBase(review.Replaced), IsOwnSave: v.isOwnLocalSave(review.Replaced, client, found.Record)}
 	_ = v.read(func(view *replica.View) error { // The callback returns no error.
 		key := namespace.NewKey(review.DirectoryId, review.Replaced.Name)
@@ -251,7 +252,7 @@ func (v *Volume) compareReviewed(ctx context.Context, review *record.SaveReview,
 	if kind == conflict.CompareEqualToLoadedCopy {
 		err := v.read(func(view *replica.View) error {
 			key := namespace.NewKey(view.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)
-			return v.selectLoadedCopies(view, key, decodeClient(review.Client), request)
+			return v.selectLoadedCopies(view, key, localstate.DecodeClient(review.Client), request)
 		})
 		return v.evaluateComparison(ctx, request).origin, err
 	}
@@ -274,7 +275,7 @@ func (v *Volume) compareReviewed(ctx context.Context, review *record.SaveReview,
 // selectReviewedRecord selects the device's record again. The save has changed the local records, so of
 // those only the one that it was judged by counts.
 func (v *Volume) selectReviewedRecord(ctx context.Context, review *record.SaveReview) (found deviceRecord, err error) {
-	client, replaced := decodeClient(review.Client), review.Replaced
+	client, replaced := localstate.DecodeClient(review.Client), review.Replaced
 	var candidates []conflict.Candidate
 	if review.AwaitsRecords {
 		v.config.Loads.RequestFetch(client.User)
@@ -283,7 +284,7 @@ func (v *Volume) selectReviewedRecord(ctx context.Context, review *record.SaveRe
 		}
 		err = v.read(func(view *replica.View) (err error) {
 			key := namespace.NewKey(view.ResolveDirectoryID(review.DirectoryId), replaced.Name)
-			candidates, err = v.listPathCandidates(view, key, append(listPathHashes(view, key.DirectoryID), review.PathHashes...), client, replaced)
+			candidates, err = v.listPathCandidates(view, key, append(localstate.ListPathHashes(view, key.DirectoryID), review.PathHashes...), client, replaced)
 			return err
 		})
 		candidates = slices.DeleteFunc(candidates, func(candidate conflict.Candidate) bool {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -71,7 +72,7 @@ func (v *Volume) locateOlder(ctx context.Context, key namespace.Key, older conte
 	if older.isKnown() && (older.content.Location != nil || v.config.Cache.IsCached(older.content)) {
 		return older, false, nil
 	}
-	saves, err := v.config.History.ListSavesSince(ctx, key, v.now().Add(-recordLifetime))
+	saves, err := v.config.History.ListSavesSince(ctx, key, v.now().Add(-localstate.Lifetime))
 	hash := v.config.Cache.GetHash(older.content)
 	saves = slices.DeleteFunc(saves, func(save *record.Version) bool {
 		if len(hash) > 0 {

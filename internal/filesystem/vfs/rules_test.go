@@ -2,52 +2,11 @@ package vfs
 
 import (
 	"errors"
-	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"sitefs/internal/filesystem/namespace"
 )
-
-func TestRangeSetMatchesBitmap(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	var ranges rangeSet
-	var bitmap [200]bool
-	for step := range 5000 {
-		start := random.Int64N(180)
-		end, isAdded := start+random.Int64N(20), random.IntN(2) == 0
-		if isAdded {
-			ranges.add(start, end)
-		} else {
-			ranges.remove(start, end)
-		}
-		for offset := start; offset < end; offset++ {
-			bitmap[offset] = isAdded
-		}
-		var actual [len(bitmap)]bool
-		for index, r := range ranges {
-			if r.start >= r.end || index > 0 && ranges[index-1].end >= r.start {
-				t.Fatalf("step %d: ranges %v are not disjoint and sorted", step, ranges)
-			}
-			for offset := r.start; offset < r.end; offset++ {
-				actual[offset] = true
-			}
-		}
-		if actual != bitmap {
-			t.Fatalf("step %d: ranges %v differ from the bitmap", step, ranges)
-		}
-	}
-}
-
-func TestRangeSetIsBounded(t *testing.T) {
-	var ranges rangeSet
-	for index := range int64(2 * maxRangeCount) {
-		ranges.add(10*index, 10*index+1)
-	}
-	if len(ranges) > maxRangeCount {
-		t.Fatalf("%d ranges, expected at most %d", len(ranges), maxRangeCount)
-	}
-}
 
 func TestNameRules(t *testing.T) {
 	for _, test := range []struct {

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
@@ -42,16 +43,16 @@ func (b *branch) saveCommit(ctx context.Context, c *commit) error {
 		draft.Version.Author = namespace.GetAuthor(draft.Base)
 	}
 	err := v.updateWithComparison(ctx, file, func(t *transaction) (err error) {
-		saved := &snapshot{version: draft.Version}
+		saved := &localstate.Snapshot{Version: draft.Version}
 		if !file.isDetached {
 			if saved, err = t.saveFile(file.locate(t.View, draft)); err != nil {
 				return err
 			}
 			t.emitLocal(h, &h.client, Event{Kind: EventModified, Path: h.getPath(t.View)})
-			if draft.IsDataModified && saved.version != draft.Base && !saved.isConflictCopy {
-				t.assignName(file, file.getKey(t.View), saved.version)
+			if draft.IsDataModified && saved.Version != draft.Base && !saved.IsConflictCopy {
+				t.assignName(file, file.getKey(t.View), saved.Version)
 			} else if !draft.IsDataModified {
-				if err := file.recordSavedStreams(t, h.client, saved.version); err != nil {
+				if err := file.recordSavedStreams(t, h.client, saved.Version); err != nil {
 					return err
 				}
 			}
@@ -70,18 +71,18 @@ func (b *branch) saveCommit(ctx context.Context, c *commit) error {
 }
 
 // recordVersion runs as an effect of the transaction that has made saved of c.
-func (b *branch) recordVersion(c *commit, saved *snapshot, isDataModified bool) {
+func (b *branch) recordVersion(c *commit, saved *localstate.Snapshot, isDataModified bool) {
 	file := b.node
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	b.isSynced = b.isSynced && c.isConfirmed
 	for _, other := range file.branches {
-		if isDataModified && !saved.isConflictCopy {
+		if isDataModified && !saved.IsConflictCopy {
 			other.isOvertaken = other != b
 		}
 	}
 	if !isDataModified && file.knownVersion.GetSaveId() == c.draft.Base.GetSaveId() { // Another site has not written these streams.
-		file.knownVersion = saved.version
+		file.knownVersion = saved.Version
 	}
 	b.countLogAppend(c)
 	b.setBase(saved)
@@ -98,17 +99,17 @@ func (b *branch) recordVersion(c *commit, saved *snapshot, isDataModified bool) 
 		stream.closeIfUnused()
 	}
 	b.publications.RecordEvent(b.volume.now())
-	b.metadata = withContentTimes(saved.version.Metadata, b.metadata)
+	b.metadata = withContentTimes(saved.Version.Metadata, b.metadata)
 }
 
 // saveFile checks draft for a conflict and saves it. It returns the next base of the draft's branch,
 // and needs no operationLock.
-func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) {
+func (t *transaction) saveFile(draft *record.Draft) (base *localstate.Snapshot, err error) {
 	if followed, err := t.followReplacedDirectory(draft); err != nil {
 		return nil, err
 	} else if followed != draft { // The file's own name does not get the data.
 		_, err := t.saveFile(followed)
-		return &snapshot{version: draft.Version, isConflictCopy: true}, err
+		return &localstate.Snapshot{Version: draft.Version, IsConflictCopy: true}, err
 	}
 	version := namespace.CopyVersion(draft.Version)
 	key := namespace.NewKey(t.ResolveDirectoryID(draft.DirectoryId), version.Name)
@@ -122,7 +123,7 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 			return nil, err
 		}
 		if isSaved, err := t.saveStreamsToCopy(key, draft, version); isSaved || err != nil {
-			return &snapshot{version: version}, err
+			return &localstate.Snapshot{Version: version}, err
 		}
 	}
 	shown, err := t.Lookup(key)
@@ -135,17 +136,17 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 			unmodified.IsDataModified = false
 			_, err = t.saveFile(unmodified)
 		}
-		return &snapshot{version: draft.Base}, err
+		return &localstate.Snapshot{Version: draft.Base}, err
 	}
 	if _, isOrphan := t.volume.recovery.orphanedSaveIDs.Load(version.SaveId); isOrphan && t.volume.isDraftReplaced(shown, draft) {
 		version.Site = t.volume.config.Replica.Site()
-		return &snapshot{version: version, isConflictCopy: true}, t.keepUnmerged(replacement{decodeClient(draft.Client), key.DirectoryID, version, replacesState})
+		return &localstate.Snapshot{Version: version, IsConflictCopy: true}, t.keepUnmerged(replacement{localstate.DecodeClient(draft.Client), key.DirectoryID, version, replacesState})
 	}
 	if isUndo, err := t.isOutdatedUndo(draft, shown.Version); err != nil {
 		return nil, err
 	} else if isUndo { // The other edit keeps the name.
 		version.Site = t.volume.config.Replica.Site()
-		return &snapshot{version: version, isConflictCopy: true}, t.keepUnmerged(replacement{client: decodeClient(draft.Client), directoryID: key.DirectoryID, version: version})
+		return &localstate.Snapshot{Version: version, IsConflictCopy: true}, t.keepUnmerged(replacement{client: localstate.DecodeClient(draft.Client), directoryID: key.DirectoryID, version: version})
 	}
 	var opened *record.Version
 	if !draft.IsNew {
@@ -157,14 +158,14 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 	}
 	merged := version
 	if !draft.IsNew && !isSameVersion(draft.Base, shown.Version) {
-		if merged, err = t.mergeWithShown(decodeClient(draft.Client), key.DirectoryID, draft.Base, version, shown.Version); merged == nil && err == nil {
+		if merged, err = t.mergeWithShown(localstate.DecodeClient(draft.Client), key.DirectoryID, draft.Base, version, shown.Version); merged == nil && err == nil {
 			merged = repeatShown(draft, version, shown.Version)
 		}
 		if merged == nil {
-			return &snapshot{version: version}, err
+			return &localstate.Snapshot{Version: version}, err
 		}
 	}
-	save := overwrite{client: decodeClient(draft.Client), key: key, shown: shown, incoming: merged, draft: draft}
+	save := overwrite{client: localstate.DecodeClient(draft.Client), key: key, shown: shown, incoming: merged, draft: draft}
 	save.spelling = t.volume.findFile(key).getWriterSpelling()
 	base, err = t.overwrite(save, func() (*record.Version, error) {
 		saved, err := t.SaveEdit(key.DirectoryID, merged, opened, t.NewAuthor(save.client.User, save.client.GUID))
@@ -176,7 +177,7 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 		return saved, err
 	})
 	if merged != version {
-		base = &snapshot{version: version} // The branch lacks the other side's parts.
+		base = &localstate.Snapshot{Version: version} // The branch lacks the other side's parts.
 	}
 	return base, err
 }

@@ -3,7 +3,9 @@ package vfs
 import (
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/storage/record"
@@ -68,11 +70,11 @@ func (t *transaction) markMovedAside(check *saveCheck, saved *record.LoadRecord)
 
 // unmarkMovedAside runs when client takes a file from key. Applications reuse their temporary names, so its save ends there.
 func (t *transaction) unmarkMovedAside(client Client, key namespace.Key) error {
-	own, err := t.volume.getOwnRecord(t.View, key, client)
+	own, err := t.volume.localState.GetLoadRecord(t.View, key, client)
 	if own.GetMovedFrom() != nil {
 		own = proto.CloneOf(own)
 		own.MovedFrom = nil
-		t.putRecord(makeLoadKey(key, client), own)
+		t.PutRecord(localstate.MakeLoadKey(key, client), own)
 	}
 	return err
 }
@@ -109,7 +111,7 @@ func (check *saveCheck) getEarlierRecord() *record.LoadRecord {
 		if !check.includesReplaced() {
 			return nil
 		}
-		replaced := newLoadRecord(check.replaced.version) // The content shows a load that did not count.
+		replaced := newLoadRecord(check.replaced.Version) // The content shows a load that did not count.
 		return &record.LoadRecord{Content: replaced.Content, StreamBytes: replaced.StreamBytes, Previous: earlier.Content, PreviousStreamBytes: earlier.StreamBytes}
 	case earlier.Previous != nil || earlier.IsLoadedTwice && check.found.IsSameDevice:
 		return &record.LoadRecord{Content: earlier.Content, StreamBytes: earlier.StreamBytes, Previous: earlier.Previous, PreviousStreamBytes: earlier.PreviousStreamBytes}
@@ -132,7 +134,7 @@ func (check *saveCheck) classifyUnwrittenData() conflict.Verdict {
 	}
 	// An edit that has no copy may be in the bytes that a stale save has yet to write.
 	mayBeUnfinished := check.evidence.HasUnwrittenBytes && (check.includesReplaced() || check.isRewrite && check.Verdict == conflict.VerdictAmbiguous)
-	if !check.evidence.KeepsOtherBytes && !mayBeUnfinished || namespace.DataSize(check.replaced.version) == 0 {
+	if !check.evidence.KeepsOtherBytes && !mayBeUnfinished || namespace.DataSize(check.replaced.Version) == 0 {
 		return conflict.VerdictCurrent
 	}
 	verdict := conflict.ClassifyBase(check.evidence.BaseEvidence)
@@ -140,10 +142,10 @@ func (check *saveCheck) classifyUnwrittenData() conflict.Verdict {
 		return verdict
 	}
 	// Such a handle reads other devices' flushes, which no load record names.
-	switch unwritten := decodeRanges(check.draft.OverwrittenRanges).listGaps(0, namespace.DataSize(check.incoming)); {
+	switch unwritten := byterange.Decode(check.draft.OverwrittenRanges).ListGaps(0, namespace.DataSize(check.incoming)); {
 	case len(unwritten) == 0:
 		return conflict.VerdictCurrent
-	case len(unwritten.subtract(decodeRanges(check.draft.ReadRanges))) == 0:
+	case len(unwritten.Subtract(byterange.Decode(check.draft.ReadRanges))) == 0:
 		return min(verdict, conflict.VerdictAmbiguous)
 	}
 	return verdict
@@ -154,10 +156,10 @@ func (check *saveCheck) classifyUnwrittenData() conflict.Verdict {
 func (t *transaction) deriveRenameRecord(check *saveCheck, version *record.Version, saved *record.LoadRecord) (*record.LoadRecord, error) {
 	found, isAside := check.sourceRecord, savestep.IsRenameAside(t, check.sourceKey, check.key)
 	// An editor may follow the rename with the version that it had at the source.
-	verdict := conflict.ClassifyBase(conflict.BaseEvidence{Record: found.state, ArrivedRecently: check.source.isRecent})
+	verdict := conflict.ClassifyBase(conflict.BaseEvidence{Record: found.state, ArrivedRecently: check.source.IsRecent})
 	if !isAside && !check.evidence.DiscardsBackup {
 		// Another may have the file that the destination held.
-		destination, err := t.volume.findRecord(t.View, check.key, check.client, &snapshot{version: version})
+		destination, err := t.volume.findRecord(t.View, check.key, check.client, &localstate.Snapshot{Version: version})
 		if err != nil {
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"sitefs/internal/filesystem/fallback"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -14,7 +15,7 @@ import (
 // This file connects opens to the fallback.Selector.
 
 // chooseVersion returns the live head or the last version served, or nil if the caller must try to fetch the head first.
-func (v *Volume) chooseVersion(s *selection, state *record.NameState, shown replica.Node) *snapshot {
+func (v *Volume) chooseVersion(s *selection, state *record.NameState, shown replica.Node) *localstate.Snapshot {
 	switch choice := v.versions.SelectVersion(&s.Open, state, shown.Version); {
 	case choice.Version == nil:
 		return nil
@@ -22,11 +23,11 @@ func (v *Volume) chooseVersion(s *selection, state *record.NameState, shown repl
 		v.counters.oldVersionOpens.Add(1)
 		return newFallbackSnapshot(choice)
 	}
-	return v.newSnapshot(state, shown)
+	return v.localState.NewSnapshot(state, shown)
 }
 
-func newFallbackSnapshot(choice fallback.Choice) *snapshot {
-	return &snapshot{version: choice.Version, withheld: choice.Withheld}
+func newFallbackSnapshot(choice fallback.Choice) *localstate.Snapshot {
+	return &localstate.Snapshot{Version: choice.Version, Withheld: choice.Withheld}
 }
 
 // usePendingContent returns version, which key shows. If that is another site's conflict copy of a save whose put has not
@@ -46,12 +47,12 @@ func (v *Volume) usePendingContent(view *replica.View, key namespace.Key, versio
 }
 
 // checkFallback refuses a version that stands in for a newer one, unless its own access rights admit the client.
-func (options DataOptions) checkFallback(s *snapshot) error {
-	if s == nil || s.withheld == nil || options.MayRead == nil {
+func (options DataOptions) checkFallback(s *localstate.Snapshot) error {
+	if s == nil || s.Withheld == nil || options.MayRead == nil {
 		return nil
 	}
-	descriptor := s.version.Metadata.GetSecurityDescriptor()
-	if bytes.Equal(descriptor, s.withheld.Metadata.GetSecurityDescriptor()) || options.MayRead(descriptor) {
+	descriptor := s.Version.Metadata.GetSecurityDescriptor()
+	if bytes.Equal(descriptor, s.Withheld.Metadata.GetSecurityDescriptor()) || options.MayRead(descriptor) {
 		return nil
 	}
 	return fmt.Errorf("%w: the client may not read the cached version", ErrUnavailable)
@@ -85,8 +86,8 @@ func (h *fileHandle) listVersionsInUse() (versions []*record.Version) {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	for _, other := range h.node.handles {
-		if read := other.getSnapshot(); read != nil && read.version != nil {
-			versions = append(versions, read.version)
+		if read := other.getSnapshot(); read != nil && read.Version != nil {
+			versions = append(versions, read.Version)
 		}
 	}
 	return versions

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"sitefs/internal/filesystem/fallback"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -43,10 +44,10 @@ func listIndexesWithState(view *replica.View, directoryID uint64, page []Info) (
 	case 1:
 		return []int{0}, nil
 	}
-	start := makeLocalKey(nameTable, directoryID, namespace.FoldName(page[0].Name))
-	end := append(makeLocalKey(nameTable, directoryID, namespace.FoldName(page[len(page)-1].Name)), 0)
+	start := localstate.MakeKey(localstate.NameTable, directoryID, namespace.FoldName(page[0].Name))
+	end := append(localstate.MakeKey(localstate.NameTable, directoryID, namespace.FoldName(page[len(page)-1].Name)), 0)
 	err = view.ScanLocalRange(start, end, func(localKey, _ []byte) bool {
-		if index, isListed := slices.BinarySearchFunc(page, parseNameKey(localKey).Name, compareFoldedName); isListed {
+		if index, isListed := slices.BinarySearchFunc(page, localstate.ParseNameKey(localKey).Name, compareFoldedName); isListed {
 			indexes = append(indexes, index)
 		}
 		return true
@@ -157,6 +158,6 @@ func (h *fileHandle) RecordSize(info *Info) {
 		return
 	}
 	_ = h.volume.readNode(h.node, func(view *replica.View) error { // The next open reports an error.
-		return h.volume.versions.RecordSize(view, h.node.getKey(view), h.client.getDevice(), info.Size)
+		return h.volume.versions.RecordSize(view, h.node.getKey(view), getDevice(h.client), info.Size)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"sitefs/internal/filesystem/fallback"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -15,32 +16,34 @@ func (v *Volume) newSelector() *fallback.Selector {
 	c := v.config
 	return fallback.New(v.lifetime, v.background, fallback.Config{
 		Runtime: c.Runtime, Replica: c.Replica, Cache: c.Cache, Pins: c.Pins, Logger: c.Logger,
-		States: nameStateStore{v}, Files: openFileTable{v}, RefreshInterval: refreshInterval,
+		States: nameStateStore{v}, Files: openFileTable{v}, RefreshInterval: localstate.RefreshInterval,
 		IsStoreReachable: c.IsStoreReachable, IsLinkSilent: c.IsLinkSilent, IsIndexRebuilding: c.IsIndexRebuilding, MarkUsed: c.MarkUsed,
 	})
 }
 
-func (c Client) getDevice() fallback.Client { return fallback.Client{GUID: c.GUID, User: c.User} }
+func getDevice(c Client) fallback.Client { return fallback.Client{GUID: c.GUID, User: c.User} }
 
 // nameStateStore implements fallback.StateStore.
 type nameStateStore struct{ volume *Volume }
 
 func (s nameStateStore) Read(visit func(*replica.View) error) error { return s.volume.read(visit) }
-func (s nameStateStore) PreloadState(key namespace.Key)             { s.volume.preloadNameState(key) }
-func (s nameStateStore) Sync(ctx context.Context) error             { return s.volume.syncRecords(ctx) }
+
+func (s nameStateStore) PreloadState(key namespace.Key) { s.volume.preloadNameState(key) }
+
+func (s nameStateStore) Sync(ctx context.Context) error { return s.volume.syncRecords(ctx) }
 
 func (nameStateStore) GetState(view *replica.View, key namespace.Key) (*record.NameState, error) {
-	return getNameState(view, key)
+	return localstate.GetNameState(view, key)
 }
 
 func (s nameStateStore) GetSharedState(view *replica.View, key namespace.Key) (*record.NameState, error) {
-	return getSharedRecord[record.NameState](s.volume, view, makeLocalKey(nameTable, key.DirectoryID, key.Name))
+	return localstate.GetShared[record.NameState](s.volume.localState, view, localstate.MakeKey(localstate.NameTable, key.DirectoryID, key.Name))
 }
 
 func (nameStateStore) ScanStates(view *replica.View, start namespace.Key, visit func(namespace.Key, *record.NameState) bool) error {
-	return view.ScanLocalRange(makeLocalKey(nameTable, start.DirectoryID, start.Name), []byte{nameTable + 1}, func(localKey, value []byte) bool {
-		state, _ := decodeRecord[record.NameState](localKey, value) // An open of the name reports the error.
-		return visit(parseNameKey(localKey), state)
+	return view.ScanLocalRange(localstate.MakeKey(localstate.NameTable, start.DirectoryID, start.Name), []byte{localstate.NameTable + 1}, func(localKey, value []byte) bool {
+		state, _ := localstate.Decode[record.NameState](localKey, value) // An open of the name reports the error.
+		return visit(localstate.ParseNameKey(localKey), state)
 	})
 }
 
@@ -58,15 +61,11 @@ type nameStateTransaction struct{ *transaction }
 func (t nameStateTransaction) GetView() *replica.View { return t.View }
 
 func (t nameStateTransaction) PutState(key namespace.Key, state *record.NameState) {
-	t.putRecord(makeLocalKey(nameTable, key.DirectoryID, key.Name), state)
+	t.PutRecord(localstate.MakeKey(localstate.NameTable, key.DirectoryID, key.Name), state)
 }
 
 func (t nameStateTransaction) PutUsedState(key namespace.Key, state *record.NameState) {
-	t.putNameState(key, state)
-}
-
-func (t nameStateTransaction) KeepServedAtSplit(key namespace.Key, next *record.NameState) {
-	t.keepServedAtSplit(key, next)
+	t.PutNameState(key, state)
 }
 
 // openFileTable implements fallback.OpenFiles.
@@ -75,6 +74,7 @@ type openFileTable struct{ volume *Volume }
 func (f openFileTable) ReservesName(key namespace.Key) bool {
 	return f.volume.findFile(key).reservesName()
 }
+
 func (f openFileTable) MayFollowAppends(key namespace.Key) bool {
 	return f.volume.mayFollowAppends(key)
 }

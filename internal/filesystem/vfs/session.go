@@ -73,7 +73,7 @@ type session struct {
 	isLogOutdated bool
 }
 
-func (c Client) getWriter() cache.Writer { return cache.Writer{Device: c.GUID, User: c.User} }
+func getWriter(c Client) cache.Writer { return cache.Writer{Device: c.GUID, User: c.User} }
 
 // isDirty reports whether s, which may be nil, has unflushed changes. The operationLock may replace node.mu.
 func (s *session) isDirty() bool { return s != nil && len(s.writers) > 0 }
@@ -130,7 +130,7 @@ func (b *branch) findSession(name string, isSelected func(*session) bool) *sessi
 
 // findDeviceSession returns the session that the next open by client would use, or nil.
 func (b *branch) findDeviceSession(name string, client Client) *session {
-	return b.findSession(name, func(s *session) bool { return s.client.isSameDevice(client) && !s.isOvertaken() })
+	return b.findSession(name, func(s *session) bool { return s.client.IsSameDevice(client) && !s.isOvertaken() })
 }
 
 // isOvertaken reports whether another save has replaced what s reads, and s has no changes that would take the name back.
@@ -184,7 +184,7 @@ func (b *branch) newSession(name string, client Client) *session {
 		stream = b.addStream(name, b.getCommitted())
 	}
 	state, effects := stream.state.Open()
-	state.Owner = client.getWriter()
+	state.Owner = getWriter(client)
 	stream.queueEffects(effects)
 	s := &session{stream: stream, state: state, client: client, evidence: b.newSessionEvidence()}
 	stream.sessions = append(stream.sessions, s)
@@ -227,10 +227,10 @@ func (s *openStream) recordLoad(client Client, revision openfile.Revision) {
 	if s.loadedRevisions == nil {
 		s.loadedRevisions = map[cache.Writer]openfile.Revision{}
 	}
-	if recorded := s.branch.node.record; recorded != nil && s.loadedRevisions[client.getWriter()] != revision {
+	if recorded := s.branch.node.record; recorded != nil && s.loadedRevisions[getWriter(client)] != revision {
 		recorded.state.hasUnrecordedLoad = true
 	}
-	s.loadedRevisions[client.getWriter()] = revision
+	s.loadedRevisions[getWriter(client)] = revision
 }
 
 func (s *openStream) closeIfUnused() {

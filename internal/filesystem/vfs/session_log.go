@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/journal"
@@ -233,7 +234,7 @@ func (n *node) appendBatch(batch *logBatch) (err error) {
 func (s *session) describeForLog(log sessionLog) *record.SessionDescription {
 	b, facts := s.stream.branch, log.facts
 	return &record.SessionDescription{
-		Id: b.volume.assignID(&s.recoveryID), FileId: b.node.record.id, Client: encodeClient(s.client), Stream: s.stream.name,
+		Id: b.volume.assignID(&s.recoveryID), FileId: b.node.record.id, Client: localstate.EncodeClient(s.client), Stream: s.stream.name,
 		Base: facts.base, Metadata: withContentTimes(facts.metadata, facts.times), HasLogTimes: log.hasLogTimes,
 		HasEmptied: facts.hasEmptied, RemovedStreams: s.removedStreams,
 	}

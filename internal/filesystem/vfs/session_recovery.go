@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/replication/replica"
@@ -22,7 +23,7 @@ type reopening struct {
 	volume *Volume
 	node   *node
 	// current is what the file's name shows, and may have no version.
-	current *snapshot
+	current *localstate.Snapshot
 	// branches and sessions each have a reference that ends with reopenFile.
 	branches []*branch
 	sessions []*session
@@ -144,35 +145,35 @@ func (r *reopening) openHandles(view *replica.View, resumable []*recoveredHandle
 	if err := view.LockDirectory(target.key.DirectoryID); err != nil {
 		return err
 	}
-	state, err := getNameState(view, target.key)
+	state, err := localstate.GetNameState(view, target.key)
 	if err != nil {
 		return err
 	}
 	r.node = v.acquireFile(nil, target.key, r.Name, r.Known)
 	r.node.hasRemoteStreamWrite.Store(r.HasRemoteStreamWrite)
 	shown, err := r.node.lookup(view)
-	if r.current = (&snapshot{}); namespace.IsLive(shown.Version) && !r.IsDetached {
+	if r.current = (&localstate.Snapshot{}); namespace.IsLive(shown.Version) && !r.IsDetached {
 		shown.Version = v.usePendingContent(view, target.key, shown.Version)
-		r.current = v.newSnapshot(state, shown)
+		r.current = v.localState.NewSnapshot(state, shown)
 	}
 	for _, recovered := range resumable {
-		h := v.newFileHandle(decodeClient(recovered.Client), target, recovered.Stream, r.node, r.current.version)
+		h := v.newFileHandle(localstate.DecodeClient(recovered.Client), target, recovered.Stream, r.node, r.current.Version)
 		recovered.handle = h
 		h.restoreFields(recovered)
 	}
-	if r.current.version != nil {
+	if r.current.Version != nil {
 		r.restoreAliases(resumable)
 		if r.hasMissedRemoteChange() {
-			v.recordRemoteChange(r.node, r.current.version)
+			v.recordRemoteChange(r.node, r.current.Version)
 		}
-		r.node.setKnownVersion(r.current.version)
+		r.node.setKnownVersion(r.current.Version)
 	}
 	for _, former := range r.FormerPaths {
 		key := namespace.Key{DirectoryID: former.Name.GetDirectoryId(), Name: former.Name.GetName()}
 		r.node.formerPaths = append(r.node.formerPaths, formerPath{former.DirectoryId, key})
 	}
 	if moved := r.MovedAside; moved != nil {
-		r.node.setMovedAside(&movedAsideState{decodeClient(moved.Client), moved.DirectoryId, moved.Name, moved.Unchanged})
+		r.node.setMovedAside(&movedAsideState{localstate.DecodeClient(moved.Client), moved.DirectoryId, moved.Name, moved.Unchanged})
 	}
 	if r.IsDetached {
 		v.detachFile(r.node, nil)
@@ -184,7 +185,7 @@ func (r *reopening) openHandles(view *replica.View, resumable []*recoveredHandle
 // and data ID.
 func (r *reopening) restoreAliases(resumable []*recoveredHandle) {
 	restoreAlias := func(recorded *record.Version) {
-		if shown := r.current.version; recorded.GetSaveId() == shown.SaveId {
+		if shown := r.current.Version; recorded.GetSaveId() == shown.SaveId {
 			r.volume.config.Cache.RestoreAlias(recorded.GetContent(), shown.Content)
 		}
 	}
@@ -192,7 +193,7 @@ func (r *reopening) restoreAliases(resumable []*recoveredHandle) {
 		restoreAlias(h.Pinned)
 	}
 	for _, b := range r.decoded.branches {
-		restoreAlias(b.base.version)
+		restoreAlias(b.base.Version)
 	}
 }
 
@@ -207,7 +208,7 @@ func (h *fileHandle) restoreFields(recovered *recoveredHandle) {
 	h.followsAllWrites, h.repeatsTruncation = recovered.FollowsAllWrites, recovered.RepeatsTruncation
 	if recovered.Pinned != nil {
 		h.volume.config.Cache.Retain(recovered.Pinned.Content)
-		h.pinned, h.reads.hasStarted = &snapshot{version: recovered.Pinned}, true
+		h.pinned, h.reads.hasStarted = &localstate.Snapshot{Version: recovered.Pinned}, true
 	}
 }
 
@@ -240,7 +241,7 @@ func (r *reopening) attachBranch(b branchState, sealed map[uint64]*record.Conten
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	if b.volume, b.node, b.referenceCount = v, file, 1; !b.isNew {
-		v.config.Cache.Retain(b.base.version.Content)
+		v.config.Cache.Retain(b.base.Version.Content)
 	}
 	file.branches, r.branches = append(file.branches, b.branch), append(r.branches, b.branch)
 	for _, stream := range b.streams {
@@ -318,13 +319,13 @@ func (r *reopening) joinSessions(resumable []*recoveredHandle) {
 func (r *reopening) settleDraft(b branchState) error {
 	v, saved, unpublished := r.volume, r.current, r.findUnpublishedDraft(b)
 	if unpublished != nil {
-		saved = &snapshot{version: unpublished.Version}
+		saved = &localstate.Snapshot{Version: unpublished.Version}
 	}
-	c := &commit{draft: &record.Draft{Base: b.base.version, Version: b.draft, IsDataModified: b.isDataModified}, isConfirmed: true}
+	c := &commit{draft: &record.Draft{Base: b.base.Version, Version: b.draft, IsDataModified: b.isDataModified}, isConfirmed: true}
 	for _, plan := range r.PlannedSaves {
-		isSaved := saved.version != nil && (saved.version.SaveId == plan.SaveId || namespace.GetDataID(saved.version) == plan.SaveId)
+		isSaved := saved.Version != nil && (saved.Version.SaveId == plan.SaveId || namespace.GetDataID(saved.Version) == plan.SaveId)
 		if plan.BranchId == b.recoveryID && plan.SaveId != b.plannedSaveID && isSaved {
-			if err := r.repeatFlush(b, r.decoded.findSession(plan.SessionId), saved.version, c); err != nil {
+			if err := r.repeatFlush(b, r.decoded.findSession(plan.SessionId), saved.Version, c); err != nil {
 				return err
 			}
 		}
@@ -334,10 +335,10 @@ func (r *reopening) settleDraft(b branchState) error {
 	case unpublished != nil:
 		b.resumeDraft(unpublished)
 		return nil
-	case saved.version != nil && v.haveSameData(draft, saved.version) && b.hasSameOpenStreams(draft, saved.version, nil):
+	case saved.Version != nil && v.haveSameData(draft, saved.Version) && b.hasSameOpenStreams(draft, saved.Version, nil):
 		b.recordVersion(c, saved, c.draft.IsDataModified)
 	default: // The branch keeps its own data, which its next save will contest.
-		b.recordVersion(c, &snapshot{version: draft, isConflictCopy: true}, c.draft.IsDataModified)
+		b.recordVersion(c, &localstate.Snapshot{Version: draft, IsConflictCopy: true}, c.draft.IsDataModified)
 	}
 	b.forgetDraft()
 	return nil
@@ -363,7 +364,7 @@ func (b *branch) forgetDraft() {
 func (r *reopening) repeatFlush(b branchState, s *session, saved *record.Version, c *commit) error {
 	previous, flushed := c.draft.Version, (*openStream)(nil)
 	if previous == nil && !b.isNew {
-		previous = b.base.version
+		previous = b.base.Version
 	}
 	if s != nil {
 		flushed = s.stream
@@ -413,7 +414,7 @@ func (b branchState) resumeDraft(draft *record.Draft) {
 	if b.flushed = draft; draft.Version.SaveId == b.draft.GetSaveId() {
 		return
 	}
-	b.flushedBy = &fileHandle{volume: b.volume, node: b.node, client: decodeClient(draft.Client), openedKey: b.node.key, branch: b.branch, isClosed: true}
+	b.flushedBy = &fileHandle{volume: b.volume, node: b.node, client: localstate.DecodeClient(draft.Client), openedKey: b.node.key, branch: b.branch, isClosed: true}
 	if len(draft.Version.Streams) > 0 { // Until its data is flushed, a recreated file has only those.
 		b.flushedBy.stream = draft.Version.Streams[0].Name
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"sitefs/internal/filesystem/fallback"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 )
@@ -145,8 +146,8 @@ func (v *Volume) resolveShortName(view *replica.View, parentID uint64, shortName
 func (v *Volume) findRemovedByShortName(view *replica.View, parentID uint64, shortName string) (child, error) {
 	var lastName []byte
 	isFound, nameCount := false, 0
-	err := view.ScanLocal(makeLocalKey(loadTable, parentID), func(localKey, _ []byte) bool {
-		if name, _, _ := bytes.Cut(localKey[localKeyPrefixBytes:], []byte{0}); !bytes.Equal(name, lastName) {
+	err := view.ScanLocal(localstate.MakeKey(localstate.LoadTable, parentID), func(localKey, _ []byte) bool {
+		if name, _, _ := bytes.Cut(localKey[localstate.KeyPrefixBytes:], []byte{0}); !bytes.Equal(name, lastName) {
 			lastName, nameCount = bytes.Clone(name), nameCount+1
 			isFound = strings.EqualFold(namespace.DeriveShortName(string(name)), shortName)
 		}

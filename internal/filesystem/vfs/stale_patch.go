@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
@@ -20,28 +21,21 @@ const (
 	maxRecordedRangeCount = 32
 )
 
-func decodeRanges(bounds []int64) (ranges rangeSet) {
-	for index := 0; index+1 < len(bounds); index += 2 {
-		ranges.add(bounds[index], bounds[index+1])
-	}
-	return ranges
-}
-
 // describeWrites sets the evidence of check about its handle, if it has one.
 func (t *transaction) describeWrites(check *saveCheck) (err error) {
-	draft, evidence, size := check.draft, &check.evidence, namespace.DataSize(check.replaced.version)
+	draft, evidence, size := check.draft, &check.evidence, namespace.DataSize(check.replaced.Version)
 	if draft == nil {
 		return nil
 	}
 	if draft.IsDataModified && draft.Base != nil && check.found.NamesCurrentVersion && check.found.Record.RebasedSaveId == draft.Base.SaveId {
 		// The handle goes on with the save whose last writes were applied to the device's view.
-		if check.rebased, err = t.rebaseWrites(check, deviceView{loaded: getData(check.replaced.version)}); err != nil {
+		if check.rebased, err = t.rebaseWrites(check, deviceView{loaded: getData(check.replaced.Version)}); err != nil {
 			return err
 		}
 	}
-	followsOwnPatch := check.found.Record.GetUnloadedDataId() == namespace.GetDataID(check.replaced.version) && check.found.Record.Series != nil
+	followsOwnPatch := check.found.Record.GetUnloadedDataId() == namespace.GetDataID(check.replaced.Version) && check.found.Record.Series != nil
 	switch {
-	case !t.volume.haveSameData(draft.Base, check.replaced.version) && check.rebased == nil:
+	case !t.volume.haveSameData(draft.Base, check.replaced.Version) && check.rebased == nil:
 		evidence.Handle = conflict.HandleOutdated
 		if other := check.found.getOtherData(); other.isKnown() && !draft.IsNew && !t.volume.isSameContent(other.content, draft.Base.GetContent()) {
 			evidence.HasSeveralOtherVersions = true // The save is compared with the handle's version.
@@ -56,13 +50,13 @@ func (t *transaction) describeWrites(check *saveCheck) (err error) {
 		evidence.IsPartialLoad = evidence.IsPartialLoad && !check.isPartial() // The program reads only what it updates.
 		return nil
 	}
-	written := decodeRanges(draft.OverwrittenRanges)
+	written := byterange.Decode(draft.OverwrittenRanges)
 	if err := t.extendSeries(check, written); err != nil {
 		return err
 	}
 	undoesTruncation := size == 0 && check.found.state == conflict.RecordOther && draft.IsDataModified
 	if undoesTruncation && !draft.WasTruncated { // It may be an append.
-		origin, err := t.getOrigin(newComparison(check.incoming, check.replaced.version, check.found))
+		origin, err := t.getOrigin(newComparison(check.incoming, check.replaced.Version, check.found))
 		if undoesTruncation = origin == conflict.OriginOlder; err != nil {
 			return err
 		}
@@ -75,10 +69,10 @@ func (t *transaction) describeWrites(check *saveCheck) (err error) {
 	evidence.Patch = conflict.PatchEvidence{
 		OverwritesData: overwritesData(draft, size), IsLocked: draft.IsLocked, FollowsPatch: check.found.Record.GetUnloadedDataId() != 0,
 		IsBesideWriter:     draft.FirstBase != nil && !t.volume.haveSameData(draft.FirstBase, check.getOriginal()),
-		OverwritesMostData: coversMostData(written, check.replaced.version), HasRead: len(draft.ReadRanges) > 0,
-		UsesJournal: draft.UsesJournal, IsIncrement: len(written) > 0 && written[0].start == check.getView().getSize(),
+		OverwritesMostData: coversMostData(written, check.replaced.Version), HasRead: len(draft.ReadRanges) > 0,
+		UsesJournal: draft.UsesJournal, IsIncrement: len(written) > 0 && written[0].Start == check.getView().getSize(),
 		OverwritesUnloadedData: len(check.listUnloadedWrites()) > 0,
-		OverwritesUnreadData:   len(listUnreadRanges(draft).clip(size)) > 0,
+		OverwritesUnreadData:   len(listUnreadRanges(draft).Clip(size)) > 0,
 		IsLocalVersion:         t.volume.isLocalVersion(check.found, cmp.Or(draft.FirstBase, check.getOriginal())),
 	}
 	evidence.WasJudged = evidence.WasJudged || check.followsViewCopy()
@@ -97,31 +91,31 @@ func (v *Volume) isLocalVersion(found deviceRecord, version *record.Version) boo
 
 // overwritesData returns conflict.PatchEvidence.OverwritesData for draft, which replaces a version of size bytes.
 func overwritesData(draft *record.Draft, size int64) bool {
-	written := decodeRanges(draft.OverwrittenRanges)
-	isAppend := len(written) == 1 && written[0].start == size
+	written := byterange.Decode(draft.OverwrittenRanges)
+	isAppend := len(written) == 1 && written[0].Start == size
 	return draft.IsDataModified && !draft.IsNew && len(written) > 0 && !isAppend
 }
 
 // coversMostData reports whether writes of ranges are a whole save over version.
-func coversMostData(ranges rangeSet, version *record.Version) bool {
+func coversMostData(ranges byterange.Set, version *record.Version) bool {
 	size := namespace.DataSize(version)
-	return !conflict.KeepsOtherBytes(size-ranges.clip(size).countBytes(), size)
+	return !conflict.KeepsOtherBytes(size-ranges.Clip(size).CountBytes(), size)
 }
 
 // listUnreadRanges returns what draft has written without reading it.
-func listUnreadRanges(draft *record.Draft) rangeSet {
-	return decodeRanges(draft.OverwrittenRanges).subtract(decodeRanges(draft.ReadRanges))
+func listUnreadRanges(draft *record.Draft) byterange.Set {
+	return byterange.Decode(draft.OverwrittenRanges).Subtract(byterange.Decode(draft.ReadRanges))
 }
 
 func countUnwrittenBytes(series *record.WriteSeries) int64 {
 	size := namespace.DataSize(series.Base)
-	return size - decodeRanges(series.Ranges).clip(size).countBytes()
+	return size - byterange.Decode(series.Ranges).Clip(size).CountBytes()
 }
 
 // extendSeries sets the series of check, whose draft has the ranges written, and what follows from it. Each flush of a slow save
 // can become a version, and a save may open its file again for each part. It can fail like getOrigin.
-func (t *transaction) extendSeries(check *saveCheck, written rangeSet) error {
-	draft, replaced := check.draft, check.replaced.version
+func (t *transaction) extendSeries(check *saveCheck, written byterange.Set) error {
+	draft, replaced := check.draft, check.replaced.Version
 	if draft.RewrittenBase != nil { // An earlier release has recorded the draft.
 		check.rewritten, check.isRewrite = t.retainEarlierVersion(draft.RewrittenBase, replaced.Name), true
 		return nil
@@ -129,7 +123,7 @@ func (t *transaction) extendSeries(check *saveCheck, written rangeSet) error {
 	if !draft.IsDataModified || draft.IsNew || check.evidence.Handle == conflict.HandleShared {
 		return nil
 	}
-	var unread rangeSet
+	var unread byterange.Set
 	if draft.KeptBytes < namespace.DataSize(replaced) || !draft.IsLocked { // Under a rollback journal, every page counts as read and kept.
 		// After a load, which may be a scanner's, every byte is read. Only the content can then show a stale save.
 		if unread = slices.Clone(written); !check.found.state.HasVersion() {
@@ -144,19 +138,19 @@ func (t *transaction) extendSeries(check *saveCheck, written rangeSet) error {
 		if check.rewritten == nil {
 			check.evictedBase = base
 		}
-		for _, r := range decodeRanges(earlier.Ranges) {
-			unread.add(r.start, r.end)
+		for _, r := range byterange.Decode(earlier.Ranges) {
+			unread.Add(r.Start, r.End)
 		}
 	}
-	check.series = &record.WriteSeries{Base: base, Ranges: encodeRanges(unread)}
+	check.series = &record.WriteSeries{Base: base, Ranges: byterange.Encode(unread)}
 	check.isRewrite = continuesSeries && !conflict.KeepsOtherBytes(countUnwrittenBytes(check.series), namespace.DataSize(base))
 	return err
 }
 
 // continuesSeries reports whether the draft of check, with the ranges written, can be the next part of the device's last save.
 // It can fail like getOrigin.
-func (t *transaction) continuesSeries(check *saveCheck, written rangeSet) (bool, error) {
-	loaded, draft, replaced := check.found.Record, check.draft, check.replaced.version
+func (t *transaction) continuesSeries(check *saveCheck, written byterange.Set) (bool, error) {
+	loaded, draft, replaced := check.found.Record, check.draft, check.replaced.Version
 	if loaded.GetSeries() == nil || !check.found.isLocalAndOwn() || loaded.UnloadedDataId != namespace.GetDataID(replaced) {
 		return false, nil
 	}
@@ -166,12 +160,12 @@ func (t *transaction) continuesSeries(check *saveCheck, written rangeSet) (bool,
 	if mayBeDatabase := len(draft.ReadRanges) > 0 && !check.found.state.HasVersion(); isPartialWrite(draft) {
 		return !mayBeDatabase, nil
 	}
-	written = written.clip(namespace.DataSize(check.incoming) - 1) // A resize marks the last byte.
-	if isDisjoint := written.subtract(decodeRanges(loaded.Series.Ranges)).countBytes() == written.countBytes(); isDisjoint || len(loaded.Layers) == 0 {
+	written = written.Clip(namespace.DataSize(check.incoming) - 1) // A resize marks the last byte.
+	if isDisjoint := written.Subtract(byterange.Decode(loaded.Series.Ranges)).CountBytes() == written.CountBytes(); isDisjoint || len(loaded.Layers) == 0 {
 		return isDisjoint, nil
 	}
 	// A rewrite that changes the earlier parts is another save, which replaces those writes too.
-	saved, earlierRanges := getData(check.incoming), decodeRanges(loaded.Layers[len(loaded.Layers)-1].Ranges)
+	saved, earlierRanges := getData(check.incoming), byterange.Decode(loaded.Layers[len(loaded.Layers)-1].Ranges)
 	request := &comparison{key: comparisonKey{savedID: check.incoming.SaveId, newerID: replaced.SaveId, isSeries: true}}
 	request.evaluate = func(ctx context.Context) (result comparisonResult) {
 		if hasChange, _ := t.volume.findChange(ctx, deviceView{loaded: saved}, getData(replaced), contentPrefix{}, earlierRanges); !hasChange {
@@ -200,9 +194,9 @@ func (t *transaction) retainEarlierVersion(version *record.Version, name string)
 // comparePatch is compareSave for the comparisons of ranges.
 func (t *transaction) comparePatch(check *saveCheck, kind conflict.Comparison) (conflict.Origin, error) {
 	v, view := t.volume, check.getView()
-	current, saved := getData(check.replaced.version), getData(check.incoming)
-	written, read := decodeRanges(check.draft.OverwrittenRanges), decodeRanges(check.draft.ReadRanges)
-	request := &comparison{key: comparisonKey{savedID: check.incoming.SaveId, newerID: check.replaced.version.SaveId, kind: kind}}
+	current, saved := getData(check.replaced.Version), getData(check.incoming)
+	written, read := byterange.Decode(check.draft.OverwrittenRanges), byterange.Decode(check.draft.ReadRanges)
+	request := &comparison{key: comparisonKey{savedID: check.incoming.SaveId, newerID: check.replaced.Version.SaveId, kind: kind}}
 	if kind == conflict.CompareWrittenRanges || kind == conflict.CompareUnreadRanges || kind == conflict.CompareUnloadedRanges {
 		switch kind {
 		case conflict.CompareUnreadRanges:
@@ -233,9 +227,9 @@ func (t *transaction) comparePatch(check *saveCheck, kind conflict.Comparison) (
 		return t.getOrigin(request)
 	}
 	if kind == conflict.CompareUpdatedRanges {
-		read = written.subtract(listUnreadRanges(check.draft))
+		read = written.Subtract(listUnreadRanges(check.draft))
 	}
-	if len(read) > 0 && read.countBytes() >= conflict.GetLoadBytes(current.size, 0) {
+	if len(read) > 0 && read.CountBytes() >= conflict.GetLoadBytes(current.size, 0) {
 		return conflict.OriginNewer, nil
 	}
 	if kind == conflict.CompareReadRanges {
@@ -257,7 +251,7 @@ func (t *transaction) comparePatch(check *saveCheck, kind conflict.Comparison) (
 
 // compareWithOpened is findPatchOrigin for the version that a handle of the device with found was opened on, which is nil for
 // a new file. It omits what a later save of the device has replaced, and can fail like getOrigin.
-func (t *transaction) compareWithOpened(key comparisonKey, found deviceRecord, opened *record.Version, saved contentPrefix, written rangeSet) (conflict.Origin, error) {
+func (t *transaction) compareWithOpened(key comparisonKey, found deviceRecord, opened *record.Version, saved contentPrefix, written byterange.Set) (conflict.Origin, error) {
 	if opened == nil {
 		return conflict.OriginNewer, nil
 	}
@@ -269,10 +263,10 @@ func (t *transaction) compareWithOpened(key comparisonKey, found deviceRecord, o
 		return conflict.OriginNewer, nil
 	}
 	view := found.getView()
-	written = written.clip(namespace.DataSize(opened))
+	written = written.Clip(namespace.DataSize(opened))
 	for _, layer := range view.layers {
 		if layer.SaveTime >= opened.SaveTime {
-			written = written.subtract(decodeRanges(layer.Ranges))
+			written = written.Subtract(byterange.Decode(layer.Ranges))
 		}
 	}
 	return t.getOrigin(&comparison{key: key, evaluate: func(ctx context.Context) comparisonResult {
@@ -286,30 +280,30 @@ func (t *transaction) compareWithOpened(key comparisonKey, found deviceRecord, o
 
 // omitPageFills returns read without the pages at the ends of a single write, which a client's cache reads unseen by the
 // application. A database writes its header and more.
-func omitPageFills(read, written rangeSet, size int64) rangeSet {
-	if len(written) != 1 || written[0].start == 0 && written[0].end > cachePageBytes {
+func omitPageFills(read, written byterange.Set, size int64) byterange.Set {
+	if len(written) != 1 || written[0].Start == 0 && written[0].End > cachePageBytes {
 		return read
 	}
-	return slices.DeleteFunc(read, func(r byteRange) bool {
-		isAligned := r.start%cachePageBytes == 0 && (r.end%cachePageBytes == 0 || r.end >= size)
-		return isAligned && r.end-r.start <= 2*cachePageBytes && r.start < written[0].end && written[0].start < r.end
+	return slices.DeleteFunc(read, func(r byterange.Range) bool {
+		isAligned := r.Start%cachePageBytes == 0 && (r.End%cachePageBytes == 0 || r.End >= size)
+		return isAligned && r.End-r.Start <= 2*cachePageBytes && r.Start < written[0].End && written[0].Start < r.End
 	})
 }
 
 // restoresViewSize reports whether a resize has extended current to the size of view, which undoes a truncation with zeros.
-func restoresViewSize(view deviceView, current, saved contentPrefix, written rangeSet) bool {
-	return current.size < saved.size && saved.size == view.getSize() && len(written.listGaps(current.size, saved.size)) > 0
+func restoresViewSize(view deviceView, current, saved contentPrefix, written byterange.Set) bool {
+	return current.size < saved.size && saved.size == view.getSize() && len(written.ListGaps(current.size, saved.size)) > 0
 }
 
 // findPatchOrigin evaluates conflict.CompareWrittenRanges.
-func (v *Volume) findPatchOrigin(ctx context.Context, view deviceView, current, saved contentPrefix, written rangeSet) conflict.Origin {
-	continuesRemovedData := func(r byteRange) bool { return current.size < r.start && r.start <= view.getSize() }
+func (v *Volume) findPatchOrigin(ctx context.Context, view deviceView, current, saved contentPrefix, written byterange.Set) conflict.Origin {
+	continuesRemovedData := func(r byterange.Range) bool { return current.size < r.Start && r.Start <= view.getSize() }
 	if slices.ContainsFunc(written, continuesRemovedData) {
 		return conflict.OriginOlder
 	}
 	switch hasChange, isCertain := v.findChange(ctx, view, current, saved, written); {
 	case !hasChange:
-		appended := written.subtract(rangeSet{{0, max(0, view.getSize())}})
+		appended := written.Subtract(byterange.Set{{Start: 0, End: max(0, view.getSize())}})
 		if repeatsAppend, _ := v.findChange(ctx, view, current, contentPrefix{}, appended); repeatsAppend && view.loaded.isKnown() {
 			return conflict.OriginLikelyNewer
 		}

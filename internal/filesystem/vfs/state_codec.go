@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"sitefs/internal/filesystem/byterange"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/filesystem/statecodec"
 	"sitefs/internal/storage/cache"
@@ -126,7 +128,7 @@ func (f *fileState) visitBranch(b *branchState, c *statecodec.Codec) {
 	statecodec.Message(c, &b.metadata)
 	statecodec.Slice(c, &b.deferredMetadata, (*deferredMetadata).visit)
 	if !b.isNew {
-		f.visitContent(new(b.base.version.GetContent()), c)
+		f.visitContent(new(b.base.Version.GetContent()), c)
 	}
 	f.visitContent(new(b.draft.GetContent()), c)
 	statecodec.Integer(c, &b.header.dataID)
@@ -141,13 +143,13 @@ func (f *fileState) visitBranch(b *branchState, c *statecodec.Codec) {
 	})
 }
 
-func visitSnapshot(s *snapshot, c *statecodec.Codec) {
-	statecodec.SharedMessage(c, &s.version)
-	statecodec.SharedMessage(c, &s.tombstone)
-	statecodec.SharedMessage(c, &s.withheld)
-	statecodec.Integer(c, &s.localSaveTime)
-	statecodec.Integer(c, &s.sequence)
-	c.Bool(&s.isRecent, &s.isRecentArrival, &s.isConflictCopy)
+func visitSnapshot(s *localstate.Snapshot, c *statecodec.Codec) {
+	statecodec.SharedMessage(c, &s.Version)
+	statecodec.SharedMessage(c, &s.Tombstone)
+	statecodec.SharedMessage(c, &s.Withheld)
+	statecodec.Integer(c, &s.LocalSaveTime)
+	statecodec.Integer(c, &s.Sequence)
+	c.Bool(&s.IsRecent, &s.IsRecentArrival, &s.IsConflictCopy)
 }
 
 // visitContent visits a content that the state retains.
@@ -260,8 +262,8 @@ func compareWriters(a, b cache.Writer) int {
 	return cmp.Or(bytes.Compare(a.Device[:], b.Device[:]), cmp.Compare(a.User, b.User))
 }
 
-func visitRanges(c *statecodec.Codec, sets ...*rangeSet) {
+func visitRanges(c *statecodec.Codec, sets ...*byterange.Set) {
 	for _, set := range sets {
-		statecodec.Ranges(c, set, func(r *byteRange) (start, end *int64) { return &r.start, &r.end })
+		statecodec.Ranges(c, set, func(r *byterange.Range) (start, end *int64) { return &r.Start, &r.End })
 	}
 }

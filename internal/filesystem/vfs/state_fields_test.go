@@ -22,7 +22,7 @@ var stateFields = map[string]statefields.Fields{
 	},
 	"vfs.movedAsideState": {Recorded: "client directoryID name unchanged"},
 	"vfs.overwriteStart":  {Recorded: "handle isRepeated isFlushSkipped isFlushOwed", Derived: "deleted deadline ended"},
-	"vfs.Client":          {Recorded: "GUID User Address"},
+	"localstate.Client":   {Recorded: "GUID User Address"},
 	"vfs.fileHandle": {
 		Recorded: "client openedKey stream session pinned joinedSaveID cacheKey canWrite hasWritten keepWriteTime followsAllWrites " +
 			"repeatsTruncation hasLocked hasOwnChanges cacheWriter recoveryID reads",
@@ -32,9 +32,9 @@ var stateFields = map[string]statefields.Fields{
 		Reset: "wasCreated isExchangedRemoteFile spelling beforeRename partialRead",
 	},
 	// Only a handle with a session has these in the state. copyTarget is the ID of a node of the process.
-	"vfs.readProgress": {Recorded: "hasStarted saveID ranges delivered nextCheckBytes followsNotification readerID", Reset: "copyTarget"},
-	"vfs.byteRange":    {Recorded: "start end"},
-	"vfs.snapshot":     {Recorded: "version localSaveTime sequence isRecent isRecentArrival isConflictCopy tombstone withheld"},
+	"vfs.readProgress":    {Recorded: "hasStarted saveID ranges delivered nextCheckBytes followsNotification readerID", Reset: "copyTarget"},
+	"byterange.Range":     {Recorded: "Start End"},
+	"localstate.Snapshot": {Recorded: "Version LocalSaveTime Sequence IsRecent IsRecentArrival IsConflictCopy Tombstone Withheld"},
 	"vfs.branch": {
 		Recorded: "streams base isNew metadata deferredMetadata header isOvertaken flushed deleted recoveryID plannedSaveID plannedSessionID " +
 			"flushedBy flushedChange flushedOverwriter hasDelayedAppend firstFlushTime useTime",
@@ -92,5 +92,5 @@ var stateFields = map[string]statefields.Fields{
 }
 
 func TestEveryFieldHasRecoveryRule(t *testing.T) {
-	statefields.Check(t, stateFields, []string{"vfs", "openfile"}, reflect.TypeFor[node]())
+	statefields.Check(t, stateFields, []string{"vfs", "openfile", "localstate", "byterange"}, reflect.TypeFor[node]())
 }

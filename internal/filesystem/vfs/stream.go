@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/storage/record"
 )
 
@@ -55,7 +56,7 @@ func (h *fileHandle) adoptEmptyData() {
 		return
 	}
 	b := h.branch
-	isCreator := func(s *session) bool { return s.client.isSameDevice(h.client) }
+	isCreator := func(s *session) bool { return s.client.IsSameDevice(h.client) }
 	// After a delete, empty data is no complete save.
 	if b.isBeingCreated("") && b.deleted == nil && !b.hasWriter("") && slices.ContainsFunc(b.listDirtySessions(), isCreator) {
 		h.markDirty()
@@ -86,7 +87,7 @@ func (h *fileHandle) editStreams(ctx context.Context, names []string, edit func(
 		sealed.Metadata.WriteTime, sealed.Metadata.ChangeTime = toFileTime(v.now()), toFileTime(v.now())
 	}
 	if c.describeDraft(h, sealed, changesData); changesData {
-		c.change.written = rangeSet{{0, MaxFileSize}}
+		c.change.written = byterange.Set{{Start: 0, End: MaxFileSize}}
 	}
 	h.hasWritten, h.node.writerSpelling = true, h.spelling
 	h.node.endOverwriteStart()

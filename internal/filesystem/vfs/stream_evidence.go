@@ -7,7 +7,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
@@ -25,7 +27,7 @@ type streamUse struct {
 }
 
 func (u streamUse) makeKey() []byte {
-	return append(makeLocalKey(streamTable, u.ownerID, namespace.FoldName(u.name), u.client.User), u.client.GUID[:]...)
+	return append(localstate.MakeKey(localstate.StreamTable, u.ownerID, namespace.FoldName(u.name), u.client.User), u.client.GUID[:]...)
 }
 
 func (u streamUse) isMetadata() bool { return merge.IsSystemStream(namespace.FoldName(u.name)) }
@@ -52,7 +54,7 @@ func (s *session) recordLoadedStream(view *replica.View) error {
 	if s.evidence.hasLoadedFirstBase = opened == nil || use.isMetadata(); s.evidence.hasLoadedFirstBase {
 		return nil
 	}
-	loaded, err := getRecord[record.StreamLoadRecord](view, use.makeKey())
+	loaded, err := localstate.Get[record.StreamLoadRecord](view, use.makeKey())
 	s.evidence.hasLoadedFirstBase = loaded != nil && loaded.ContentId == opened.WriteId
 	return err
 }
@@ -60,16 +62,16 @@ func (s *session) recordLoadedStream(view *replica.View) error {
 // hasLaterStreamHead reports whether s is of a named stream that its branch has saved since s began. It needs node.mu.
 func (s *session) hasLaterStreamHead() bool {
 	opened, _ := locateStream(s.evidence.firstBase, s.stream.name)
-	head, _ := locateStream(s.stream.branch.base.version, s.stream.name)
+	head, _ := locateStream(s.stream.branch.base.Version, s.stream.name)
 	return !s.stream.branch.isNew && opened.GetWriteId() != head.GetWriteId()
 }
 
 // trackStreamRead is trackRead for a named stream.
 func (h *fileHandle) trackStreamRead(ctx context.Context, offset, length int64) error {
 	h.node.mu.Lock()
-	name, version, hasWritten := h.stream, h.getSnapshot().version, h.hasWritten
-	if name != "" && h.session != nil && len(h.session.evidence.read) < maxRangeCount {
-		h.session.evidence.read.add(offset, offset+length)
+	name, version, hasWritten := h.stream, h.getSnapshot().Version, h.hasWritten
+	if name != "" && h.session != nil && len(h.session.evidence.read) < byterange.MaxCount {
+		h.session.evidence.read.Add(offset, offset+length)
 	}
 	h.node.mu.Unlock()
 	if name == "" || hasWritten { // A writer may be reading its own bytes.
@@ -89,15 +91,15 @@ func (v *Volume) recordStreamRead(ctx context.Context, directoryID uint64, use s
 	}
 	var loaded *record.StreamLoadRecord
 	err := v.readIn(directoryID, func(view *replica.View) (err error) {
-		loaded, err = getRecord[record.StreamLoadRecord](view, use.makeKey())
+		loaded, err = localstate.Get[record.StreamLoadRecord](view, use.makeKey())
 		return err
 	})
 	isRepeated := loaded != nil && loaded.ContentId == contentID
-	if err != nil || isRepeated && v.getAge(loaded.Time) < refreshInterval {
+	if err != nil || isRepeated && v.getAge(loaded.Time) < localstate.RefreshInterval {
 		return err
 	}
 	v.updateRecordsIn(directoryID, func(t *transaction) error {
-		t.putRecord(use.makeKey(), &record.StreamLoadRecord{
+		t.PutRecord(use.makeKey(), &record.StreamLoadRecord{
 			Time: v.now().UnixNano(), ContentId: contentID, HasEarlier: loaded != nil && (loaded.HasEarlier || !isRepeated), MaxSize: max(loaded.GetMaxSize(), size),
 		})
 		return nil
@@ -107,13 +109,13 @@ func (v *Volume) recordStreamRead(ctx context.Context, directoryID uint64, use s
 
 // recordStreamWrite records that the device has written the content with writtenID.
 func (t *transaction) recordStreamWrite(use streamUse, writtenID uint64, size int64) {
-	t.putRecord(use.makeKey(), &record.StreamLoadRecord{Time: t.volume.now().UnixNano(), ContentId: writtenID, MaxSize: size})
+	t.PutRecord(use.makeKey(), &record.StreamLoadRecord{Time: t.volume.now().UnixNano(), ContentId: writtenID, MaxSize: size})
 }
 
 // describeStreamWrite returns what the device's record says about the content that it replaces, which has size bytes and one
 // of replacedIDs. A save that starts with that content may restore a removed end, unless the device has had no larger one.
 func (t *transaction) describeStreamWrite(use streamUse, size int64, replacedIDs ...uint64) (evidence conflict.Evidence, mayRestoreEnd bool, err error) {
-	loaded, err := getRecord[record.StreamLoadRecord](t.View, use.makeKey())
+	loaded, err := localstate.Get[record.StreamLoadRecord](t.View, use.makeKey())
 	evidence.Handle = conflict.HandleCurrent
 	switch {
 	case loaded == nil:
@@ -140,7 +142,7 @@ func (t *transaction) protectFileStreams(check *saveCheck) error {
 		decision, err := t.judgeStreamWrite(check, write)
 		if err == nil && decision.Verdict > appliedVerdict {
 			appliedVerdict = decision.Verdict
-			err = t.applyDecision(decision, replacement{decodeClient(write.Client), check.key.DirectoryID, check.shown.Version, replacesStream})
+			err = t.applyDecision(decision, replacement{localstate.DecodeClient(write.Client), check.key.DirectoryID, check.shown.Version, replacesStream})
 		}
 		if err != nil {
 			return err
@@ -159,7 +161,7 @@ func (v *Volume) dropsRemoteStream(check *saveCheck) bool {
 
 func (t *transaction) judgeStreamWrite(check *saveCheck, write *record.StreamWrite) (conflict.Decision, error) {
 	saved, shown := check.draft.Version, check.shown.Version
-	use := streamUse{decodeClient(write.Client), merge.GetDocumentID(check.incoming.Metadata), write.Name}
+	use := streamUse{localstate.DecodeClient(write.Client), merge.GetDocumentID(check.incoming.Metadata), write.Name}
 	written, _ := locateStream(saved, write.Name)
 	if written == nil || use.isMetadata() {
 		return conflict.Decision{}, nil

@@ -22,7 +22,7 @@ func (h *fileHandle) expectUse(s *selection) {
 	if source := h.getSnapshot(); source != nil {
 		h.partialRead.use = &pendingUse{
 			key:            s.Key,
-			remainingBytes: min(conflict.GetLoadBytes(namespace.DataSize(source.version), 0), maxBrowsedBytes+1),
+			remainingBytes: min(conflict.GetLoadBytes(namespace.DataSize(source.Version), 0), maxBrowsedBytes+1),
 		}
 	}
 	h.node.mu.Unlock()

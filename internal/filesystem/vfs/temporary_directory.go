@@ -4,6 +4,7 @@ import (
 	"path"
 	"strings"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -14,7 +15,7 @@ import (
 // That hides the other directory, which the device reaches under a substitute name instead. No entry has that name.
 
 func makeTemporaryDirectoryKey(key namespace.Key, client Client) []byte {
-	return append(makeLocalKey(temporaryTable, key.DirectoryID, key.Name, client.User), client.GUID[:]...)
+	return append(localstate.MakeKey(localstate.TemporaryTable, key.DirectoryID, key.Name, client.User), client.GUID[:]...)
 }
 
 // isTemporaryDirectoryName is namespace.IsTemporaryDirectory for key.
@@ -26,14 +27,14 @@ func isTemporaryDirectoryName(view *replica.View, key namespace.Key) bool {
 // recordTemporaryDirectory runs when client gives the directory with directoryID the name key.
 func (t *transaction) recordTemporaryDirectory(client Client, key namespace.Key, directoryID uint64) {
 	if namespace.IsTemporary(key.Name) || isTemporaryDirectoryName(t.View, key) {
-		t.putRecord(makeTemporaryDirectoryKey(key, client), &record.TemporaryDirectory{Time: t.volume.now().UnixNano(), DirectoryId: directoryID})
+		t.PutRecord(makeTemporaryDirectoryKey(key, client), &record.TemporaryDirectory{Time: t.volume.now().UnixNano(), DirectoryId: directoryID})
 	}
 }
 
 // forgetTemporaryDirectory runs before client renames or removes directory.
 func (t *transaction) forgetTemporaryDirectory(client Client, directory *record.Directory) error {
 	localKey := makeTemporaryDirectoryKey(getRequestedKey(directory), client)
-	own, err := getRecord[record.TemporaryDirectory](t.View, localKey)
+	own, err := localstate.Get[record.TemporaryDirectory](t.View, localKey)
 	if own != nil && t.ResolveDirectoryID(own.DirectoryId) == directory.Id {
 		t.PutLocal(localKey, nil)
 	}
@@ -51,7 +52,7 @@ func findOwnTemporaryDirectory(view *replica.View, client Client, parent *record
 	if !namespace.IsTemporary(key.Name) && !namespace.IsTemporaryDirectory(parent.GetName(), key.Name) {
 		return nil, nil
 	}
-	own, err := getRecord[record.TemporaryDirectory](view, makeTemporaryDirectoryKey(key, client))
+	own, err := localstate.Get[record.TemporaryDirectory](view, makeTemporaryDirectoryKey(key, client))
 	if own == nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/replication/replica"
@@ -31,7 +32,7 @@ type inspectedCopies struct {
 func (v *Volume) findExchangedCopy(view *replica.View, client Client, temporary child, isInspected bool) (*child, error) {
 	maxAge := savestep.AbandonTimeout
 	if namespace.IsLive(temporary.shown.Version) { // A free name is for the device's next file.
-		maxAge = min(recordLifetime, max(maxAge, v.getAge(v.inspectedCopies.startTime)))
+		maxAge = min(localstate.Lifetime, max(maxAge, v.getAge(v.inspectedCopies.startTime)))
 	}
 	copied, err := v.findOwnTemporaryCopy(view, client, temporary, maxAge)
 	if copied == nil {
@@ -122,7 +123,7 @@ func (v *Volume) findOwnCreateCopy(view *replica.View, client Client, temporary 
 	if other == nil || other.Site == site && !hidesWinner || v.getAge(shown.SaveTime) > maxAge {
 		return nil, nil
 	}
-	state, err := getNameState(view, temporary.key)
+	state, err := localstate.GetNameState(view, temporary.key)
 	if err != nil || v.getAge(state.LocalSaveTime).Abs() > maxAge {
 		return nil, err
 	}
@@ -137,7 +138,7 @@ func (v *Volume) findOwnCreateCopy(view *replica.View, client Client, temporary 
 		if winnerID := version.Metadata.GetWinnerDocumentId(); hidesWinner {
 			isSeparateFile = winnerID != 0 && winnerID != version.Metadata.GetCopiedDocumentId()
 		}
-		if namespace.IsLive(version) && (version.SaveId == state.LocalSaveId || isContinued) && isWrittenBy(version, client) && isSeparateFile {
+		if namespace.IsLive(version) && (version.SaveId == state.LocalSaveId || isContinued) && localstate.IsWrittenBy(version, client) && isSeparateFile {
 			return &copied, nil
 		}
 	}
@@ -159,7 +160,7 @@ func (h *fileHandle) followOwnTemporaryCopy() {
 		if err != nil {
 			return err
 		}
-		copied, err := v.findOwnTemporaryCopy(t.View, h.client, temporary, recordLifetime)
+		copied, err := v.findOwnTemporaryCopy(t.View, h.client, temporary, localstate.Lifetime)
 		if copied != nil {
 			t.onCommit(func() {
 				v.moveFile(file, copied.key, copied.storedName)
@@ -173,10 +174,10 @@ func (h *fileHandle) followOwnTemporaryCopy() {
 // refuseOtherTemporaryFile fails if h, which is about to rename the file at key, has opened another site's file under the name of
 // its own. The exchange has ended for a program that is slow.
 func (t *transaction) refuseOtherTemporaryFile(h *fileHandle, key namespace.Key, shown replica.Node) error {
-	if h.isExchangedRemoteFile || key != h.openedKey || isWrittenBy(shown.Version, h.client) {
+	if h.isExchangedRemoteFile || key != h.openedKey || localstate.IsWrittenBy(shown.Version, h.client) {
 		return nil
 	}
-	copied, err := t.volume.findOwnTemporaryCopy(t.View, h.client, child{key: key, name: shown.Version.Name, shown: shown}, recordLifetime)
+	copied, err := t.volume.findOwnTemporaryCopy(t.View, h.client, child{key: key, name: shown.Version.Name, shown: shown}, localstate.Lifetime)
 	if copied != nil {
 		return fmt.Errorf("rename %q, which is another site's, while this client's file is %q: %w", shown.Version.Name, copied.storedName, ErrNotFound)
 	}

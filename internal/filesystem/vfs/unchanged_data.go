@@ -5,7 +5,9 @@ import (
 	"context"
 	"slices"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -53,26 +55,26 @@ func (b *branch) restoresData(c *commit) bool {
 		return false
 	}
 	b.node.mu.Lock()
-	written, header := c.change.written.clip(size), b.header
+	written, header := c.change.written.Clip(size), b.header
 	b.node.mu.Unlock()
-	isChanged := func(r byteRange) bool {
-		saved, original := make([]byte, r.end-r.start), make([]byte, r.end-r.start)
-		isInHeader := header.dataID == namespace.GetDataID(draft.Base) && r.start >= header.offset && r.end <= header.offset+int64(len(header.data))
+	isChanged := func(r byterange.Range) bool {
+		saved, original := make([]byte, r.End-r.Start), make([]byte, r.End-r.Start)
+		isInHeader := header.dataID == namespace.GetDataID(draft.Base) && r.Start >= header.offset && r.End <= header.offset+int64(len(header.data))
 		if isInHeader {
-			copy(original, header.data[r.start-header.offset:])
-		} else if !v.config.Cache.ReadCachedAt(draft.Base.Content, original, r.start) {
+			copy(original, header.data[r.Start-header.offset:])
+		} else if !v.config.Cache.ReadCachedAt(draft.Base.Content, original, r.Start) {
 			return true
 		}
-		return !v.config.Cache.ReadCachedAt(draft.Version.Content, saved, r.start) || !bytes.Equal(saved, original)
+		return !v.config.Cache.ReadCachedAt(draft.Version.Content, saved, r.Start) || !bytes.Equal(saved, original)
 	}
-	writtenBytes := written.countBytes()
+	writtenBytes := written.CountBytes()
 	// A larger write must update the load record, unless that names the base already.
 	if writtenBytes > min(size/2, maxStampBytes) && (writtenBytes != size || size > maxAwaitedBytes || !v.hasLoadedBase(b.node, draft)) {
 		return false
 	}
 	for _, r := range written {
-		for start := r.start; start < r.end; start += maxStampBytes {
-			if isChanged(byteRange{start, min(start+maxStampBytes, r.end)}) {
+		for start := r.Start; start < r.End; start += maxStampBytes {
+			if isChanged(byterange.Range{Start: start, End: min(start+maxStampBytes, r.End)}) {
 				return false
 			}
 		}
@@ -87,7 +89,7 @@ func (v *Volume) hasLoadedBase(file *node, draft *record.Draft) (hasLoaded bool)
 		if err != nil || shown.Version.GetSaveId() != draft.Base.GetSaveId() {
 			return err
 		}
-		found, err := v.findOwnRecord(view, file.getKey(view), decodeClient(draft.Client), draft.Base)
+		found, err := v.findOwnRecord(view, file.getKey(view), localstate.DecodeClient(draft.Client), draft.Base)
 		hasLoaded = found.state == conflict.RecordCurrent
 		return err
 	})

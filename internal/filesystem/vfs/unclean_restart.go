@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/replication/replica"
@@ -18,18 +19,18 @@ import (
 // unless one starts from its own disk after a reboot.
 // A file-level copy is recognized, and counts as such a restart even after a clean stop or in a pair.
 
-func makeRunKey() []byte { return makeLocalKey(runTable, 0) }
+func makeRunKey() []byte { return localstate.MakeKey(localstate.RunTable, 0) }
 
 // updateRunState writes the state if change returns true. A full disk must not prevent a start.
 func (v *Volume) updateRunState(change func(t *transaction, state *record.RunState) bool) error {
 	err := v.update(func(t *transaction) error {
 		t.AllowOverflow()
-		state, err := getRecord[record.RunState](t.View, makeRunKey())
+		state, err := localstate.Get[record.RunState](t.View, makeRunKey())
 		if state == nil {
 			state = &record.RunState{}
 		}
 		if err == nil && change(t, state) {
-			t.putRecord(makeRunKey(), state)
+			t.PutRecord(makeRunKey(), state)
 		}
 		return err
 	})
@@ -89,25 +90,25 @@ func (v *Volume) markRunning(ctx context.Context) error {
 	return nil
 }
 
-// hasRecentUncleanRestart reports whether state, which may be nil, dates an unclean restart within recordLifetime.
+// hasRecentUncleanRestart reports whether state, which may be nil, dates an unclean restart within Lifetime.
 func (v *Volume) hasRecentUncleanRestart(state *record.RunState) bool {
-	return state.GetLastRestartTime() != 0 && !v.isExpired(state.LastRestartTime)
+	return state.GetLastRestartTime() != 0 && !v.localState.IsExpired(state.LastRestartTime)
 }
 
 // mayLackRecordSinceRestart reports whether a restore that looked like a crash may have lost a record of a version older than s.
-func (v *Volume) mayLackRecordSinceRestart(view *replica.View, s *snapshot) (bool, error) {
-	state, err := getSharedRecord[record.RunState](v, view, makeRunKey())
-	if !v.hasRecentUncleanRestart(state) || v.getAge(s.version.SaveTime) > 2*recordLifetime {
+func (v *Volume) mayLackRecordSinceRestart(view *replica.View, s *localstate.Snapshot) (bool, error) {
+	state, err := localstate.GetShared[record.RunState](v.localState, view, makeRunKey())
+	if !v.hasRecentUncleanRestart(state) || v.getAge(s.Version.SaveTime) > 2*localstate.Lifetime {
 		return false, err
 	}
-	if s.tombstone != nil && v.getAge(s.tombstone.SaveTime) > savestep.AbandonTimeout { // That delete is no step of a save.
+	if s.Tombstone != nil && v.getAge(s.Tombstone.SaveTime) > savestep.AbandonTimeout { // That delete is no step of a save.
 		return false, nil
 	}
 	// A delete or a pending change hides the position at which the data arrived, and a lost index that of the restart.
-	if s.tombstone != nil || s.sequence == 0 || state.FeedPosition == 0 {
-		return s.version.SaveTime > state.FeedTime, nil
+	if s.Tombstone != nil || s.Sequence == 0 || state.FeedPosition == 0 {
+		return s.Version.SaveTime > state.FeedTime, nil
 	}
-	return s.sequence > state.FeedPosition, nil
+	return s.Sequence > state.FeedPosition, nil
 }
 
 // dependsOnLostRecord reports whether the save is current only by a first record, which may be a scanner's after a lost one.
@@ -123,7 +124,7 @@ func (v *Volume) findVersionBeforeRestart(ctx context.Context, review *record.Sa
 	var state *record.RunState
 	err := v.read(func(view *replica.View) (err error) {
 		key = namespace.NewKey(view.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)
-		state, err = getRecord[record.RunState](view, makeRunKey())
+		state, err = localstate.Get[record.RunState](view, makeRunKey())
 		return err
 	})
 	if err != nil {
@@ -133,7 +134,7 @@ func (v *Volume) findVersionBeforeRestart(ctx context.Context, review *record.Sa
 	}
 	ctx, cancel := v.config.Runtime.WithTimeout(ctx, reviewFetchTimeout)
 	defer cancel()
-	saves, err := v.config.History.ListSavesSince(ctx, key, v.now().Add(-recordLifetime))
+	saves, err := v.config.History.ListSavesSince(ctx, key, v.now().Add(-localstate.Lifetime))
 	if err != nil && !v.config.IsStoreReachable() {
 		return nil, ErrUnavailable
 	} else if err != nil {

@@ -3,7 +3,9 @@ package vfs
 import (
 	"context"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/cache"
@@ -17,7 +19,7 @@ import (
 type unloadedBase struct {
 	replacement
 	// written covers those bytes, and unread the part that the session had not read.
-	written, unread rangeSet
+	written, unread byterange.Set
 	precedesReads   bool
 	// isLocked is set if the session had taken a lock, or wrote under a rollback journal.
 	isLocked bool
@@ -39,29 +41,29 @@ func (s *session) recordUnloadedBase(start, end int64) {
 	if base == nil {
 		return
 	}
-	knowsBase := evidence.hasLoadedFirstBase || s.stream.name == "" && isWrittenBy(base, s.client)
+	knowsBase := evidence.hasLoadedFirstBase || s.stream.name == "" && localstate.IsWrittenBy(base, s.client)
 	position, _ := findVersionSegment(base, s.stream.name) // An absent stream is empty.
 	if end = min(end, position.size); start >= end {
 		return
 	}
 	if !knowsBase && evidence.hasLocked && !evidence.usesJournal {
-		for _, r := range evidence.read.listGaps(start, end) {
-			evidence.excusedWrites.add(r.start, r.end)
+		for _, r := range evidence.read.ListGaps(start, end) {
+			evidence.excusedWrites.Add(r.Start, r.End)
 		}
 	}
 	if s.stream.unloadedBases == nil {
 		s.stream.unloadedBases = map[cache.Writer]unloadedBase{}
 	}
-	unloaded, exists := s.stream.unloadedBases[s.client.getWriter()]
+	unloaded, exists := s.stream.unloadedBases[getWriter(s.client)]
 	if !exists {
 		unloaded = unloadedBase{replacement: replacement{client: s.client, version: base}, precedesReads: len(evidence.read) == 0, isLocked: true, mayBeLoaded: knowsBase}
 	}
 	unloaded.isLocked = unloaded.isLocked && (evidence.hasLocked || evidence.usesJournal)
-	unloaded.written.add(start, end)
-	for _, r := range evidence.read.listGaps(start, end) {
-		unloaded.unread.add(r.start, r.end)
+	unloaded.written.Add(start, end)
+	for _, r := range evidence.read.ListGaps(start, end) {
+		unloaded.unread.Add(r.Start, r.End)
 	}
-	s.stream.unloadedBases[s.client.getWriter()] = unloaded
+	s.stream.unloadedBases[getWriter(s.client)] = unloaded
 }
 
 // reportUnloadedBases keeps each version that c overwrites unseen and unjudged, with a notice or a conflict copy. It needs
@@ -77,7 +79,7 @@ func (c *commit) reportUnloadedBases() error {
 		writer := contribution.Session.Owner.(cache.Writer)
 		base, exists := stream.unloadedBases[writer]
 		hasReadSince := base.precedesReads && !base.mayBeLoaded && len(c.session.evidence.read) > 0
-		if exists && (writer != c.session.client.getWriter() || hasReadSince || c.session.hasLaterStreamHead()) {
+		if exists && (writer != getWriter(c.session.client) || hasReadSince || c.session.hasLaterStreamHead()) {
 			bases = append(bases, base)
 			delete(stream.unloadedBases, writer)
 		}
@@ -131,7 +133,7 @@ func (t *transaction) keepUnloadedBase(c *commit, base unloadedBase) error {
 // judgeCarriedPatch compares the ranges of base with the view of its device. It can fail like getOrigin.
 func (t *transaction) judgeCarriedPatch(stream *openStream, base unloadedBase) (conflict.Decision, error) {
 	v, file := t.volume, stream.branch.node
-	found, err := v.findRecord(t.View, file.getKey(t.View), base.client, &snapshot{version: base.version})
+	found, err := v.findRecord(t.View, file.getKey(t.View), base.client, &localstate.Snapshot{Version: base.version})
 	if err != nil {
 		return conflict.Decision{}, err
 	}
@@ -170,7 +172,7 @@ func (t *transaction) judgeCarriedStreamWrite(stream *openStream, base unloadedB
 // judgeCarriedSave checks another device's whole save over base, on which the flush of s builds. That device's own flush
 // will find base replaced already.
 func (t *transaction) judgeCarriedSave(s *session, base unloadedBase) (isCopied bool, err error) {
-	if s.stream.name != "" || base.client.isSameDevice(s.client) || !base.isRewritten() || !base.isBlind() {
+	if s.stream.name != "" || base.client.IsSameDevice(s.client) || !base.isRewritten() || !base.isBlind() {
 		return false, nil
 	}
 	file := s.stream.branch.node
@@ -188,7 +190,7 @@ func (t *transaction) judgeCarriedSave(s *session, base unloadedBase) (isCopied 
 // hasRewrittenFirstBase reports whether excusedWrites are a whole save, which no lock excuses.
 func (s *session) hasRewrittenFirstBase() bool {
 	position, _ := findVersionSegment(s.evidence.firstBase, s.stream.name) // It has the excused bytes.
-	return !conflict.KeepsOtherBytes(position.size-s.evidence.excusedWrites.countBytes(), position.size)
+	return !conflict.KeepsOtherBytes(position.size-s.evidence.excusedWrites.CountBytes(), position.size)
 }
 
 // recordExcusedBase follows the flush c. It needs node.mu.

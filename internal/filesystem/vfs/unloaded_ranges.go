@@ -5,7 +5,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -18,8 +20,8 @@ func (h *fileHandle) recordUnloadedRanges() {
 	h.node.mu.Lock()
 	var version *record.Version
 	readerID, read := h.reads.readerID, slices.Clone(h.reads.delivered)
-	if source := h.getSnapshot(); h.reads.hasStarted && source != nil && source.version.GetSaveId() == h.reads.saveID {
-		version = source.version
+	if source := h.getSnapshot(); h.reads.hasStarted && source != nil && source.Version.GetSaveId() == h.reads.saveID {
+		version = source.Version
 	}
 	h.node.mu.Unlock()
 	if version == nil || len(read) == 0 {
@@ -27,24 +29,24 @@ func (h *fileHandle) recordUnloadedRanges() {
 	}
 	// findUpdate returns the device's next record, or nil if that is unchanged.
 	findUpdate := func(view *replica.View) (*record.LoadRecord, error) {
-		loaded, err := h.volume.getOwnRecord(view, h.node.getKey(view), h.client)
+		loaded, err := h.volume.localState.GetLoadRecord(view, h.node.getKey(view), h.client)
 		if loaded == nil {
 			return nil, err
 		}
 		size, earlier := namespace.DataSize(version), listPartialReads(loaded, version)
-		isLoad, all := read.countBytes() >= conflict.GetLoadBytes(size, 0), joinRanges(earlier, read)
-		unloaded, partial := decodeRanges(loaded.UnloadedRanges), earlier
+		isLoad, all := read.CountBytes() >= conflict.GetLoadBytes(size, 0), byterange.Join(earlier, read)
+		unloaded, partial := byterange.Decode(loaded.UnloadedRanges), earlier
 		switch {
 		case loaded.SaveId != version.SaveId:
 			if !isLoad && loaded.SaveTime < version.SaveTime && !h.volume.namesVersion(loaded, version) {
 				partial = all
 			}
 		case isLoad && isOfOnlyLoad(loaded) && loaded.ReaderId == readerID:
-			unloaded = all.listGaps(0, size)
+			unloaded = all.ListGaps(0, size)
 		case len(unloaded) == 0 && isOfOnlyLoad(loaded) && h.node.hasOpenReader(loaded.ReaderId):
 			partial = all
 		default:
-			unloaded = unloaded.subtract(read)
+			unloaded = unloaded.Subtract(read)
 		}
 		bounds, hasNewPartialRead := encodeRecordedRanges(unloaded), !slices.Equal(encodeRecordedRanges(partial), encodeRecordedRanges(earlier))
 		if slices.Equal(bounds, loaded.UnloadedRanges) && !hasNewPartialRead {
@@ -67,26 +69,22 @@ func (h *fileHandle) recordUnloadedRanges() {
 	h.updateRecords(func(t *transaction) error {
 		updated, err := findUpdate(t.View)
 		if updated != nil {
-			t.putRecord(makeLoadKey(h.node.getKey(t.View), h.client), updated)
+			t.PutRecord(localstate.MakeLoadKey(h.node.getKey(t.View), h.client), updated)
 		}
 		return err
 	})
 }
 
-func encodeRecordedRanges(ranges rangeSet) []int64 {
-	return encodeRanges(ranges[:min(len(ranges), maxRecordedRangeCount)])
-}
-
-func joinRanges(a, b rangeSet) rangeSet {
-	return decodeRanges(slices.Concat(encodeRanges(a), encodeRanges(b)))
+func encodeRecordedRanges(ranges byterange.Set) []int64 {
+	return byterange.Encode(ranges[:min(len(ranges), maxRecordedRangeCount)])
 }
 
 // listPartialReads returns record.LoadRecord.PartialReadRanges if loaded, which may be nil, has them for version.
-func listPartialReads(loaded *record.LoadRecord, version *record.Version) rangeSet {
+func listPartialReads(loaded *record.LoadRecord, version *record.Version) byterange.Set {
 	if loaded.GetPartialReadSaveId() != version.SaveId {
 		return nil
 	}
-	return decodeRanges(loaded.GetPartialReadRanges())
+	return byterange.Decode(loaded.GetPartialReadRanges())
 }
 
 // hasOpenReader reports whether an open handle of the file has readProgress.readerID.
@@ -98,7 +96,7 @@ func (n *node) hasOpenReader(readerID uint64) bool {
 
 // describeOtherReads sets saveCheck.otherReads and saveCheck.isLoaderOpen.
 func (v *Volume) describeOtherReads(check *saveCheck) {
-	version, loaded := check.replaced.version, check.found.Record
+	version, loaded := check.replaced.Version, check.found.Record
 	if check.found.isLocalAndOwn() {
 		check.otherReads = listPartialReads(loaded, version)
 	}
@@ -109,12 +107,12 @@ func (v *Volume) describeOtherReads(check *saveCheck) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	for _, h := range file.handles {
-		if !h.client.isSameDevice(check.client) || !h.reads.hasStarted || h.reads.saveID != version.SaveId || h.hasWritten {
+		if !h.client.IsSameDevice(check.client) || !h.reads.hasStarted || h.reads.saveID != version.SaveId || h.hasWritten {
 			continue
 		}
-		isLoad := h.reads.delivered.countBytes() >= conflict.GetLoadBytes(namespace.DataSize(version), 0)
+		isLoad := h.reads.delivered.CountBytes() >= conflict.GetLoadBytes(namespace.DataSize(version), 0)
 		if isScan := isLoad && !check.found.NamesCurrentVersion; !isScan {
-			check.otherReads = joinRanges(check.otherReads, h.reads.delivered)
+			check.otherReads = byterange.Join(check.otherReads, h.reads.delivered)
 			check.isLoaderOpen = check.isLoaderOpen || isLoad && h.reads.readerID == loaded.GetReaderId()
 		}
 	}
@@ -127,22 +125,22 @@ func isOfOnlyLoad(loaded *record.LoadRecord) bool {
 
 // listUnloadedRanges returns the parts of the replaced version that the device has left out of its load, and has not read
 // otherwise. It returns nil if those are unknown.
-func (check *saveCheck) listUnloadedRanges() rangeSet {
+func (check *saveCheck) listUnloadedRanges() byterange.Set {
 	found := check.found
 	if found.state != conflict.RecordBoth || !found.NamesCurrentVersion || !found.isLocalAndOwn() {
 		return nil
 	}
-	unloaded, read := decodeRanges(found.Record.UnloadedRanges), decodeRanges(check.draft.ReadRanges)
-	if size := namespace.DataSize(check.replaced.version); isOfOnlyLoad(found.Record) && (check.isLoaderOpen || read.countBytes() >= conflict.GetLoadBytes(size, 0)) {
-		unloaded = rangeSet{{0, size}} // No close has recorded that load yet.
+	unloaded, read := byterange.Decode(found.Record.UnloadedRanges), byterange.Decode(check.draft.ReadRanges)
+	if size := namespace.DataSize(check.replaced.Version); isOfOnlyLoad(found.Record) && (check.isLoaderOpen || read.CountBytes() >= conflict.GetLoadBytes(size, 0)) {
+		unloaded = byterange.Set{{Start: 0, End: size}} // No close has recorded that load yet.
 	}
-	return unloaded.subtract(read).subtract(check.otherReads)
+	return unloaded.Subtract(read).Subtract(check.otherReads)
 }
 
 // listUnloadedWrites returns what check overwrites of listUnloadedRanges.
-func (check *saveCheck) listUnloadedWrites() rangeSet {
+func (check *saveCheck) listUnloadedWrites() byterange.Set {
 	unloaded := check.listUnloadedRanges()
-	return unloaded.subtract(unloaded.subtract(decodeRanges(check.draft.OverwrittenRanges)))
+	return unloaded.Subtract(unloaded.Subtract(byterange.Decode(check.draft.OverwrittenRanges)))
 }
 
 // encodeNextUnloadedRanges returns record.LoadRecord.UnloadedRanges for after the partial write of check.
@@ -150,5 +148,5 @@ func (check *saveCheck) encodeNextUnloadedRanges() []int64 {
 	if check.draft == nil || check.replaced == nil {
 		return nil
 	}
-	return encodeRecordedRanges(check.listUnloadedRanges().subtract(decodeRanges(check.draft.OverwrittenRanges)))
+	return encodeRecordedRanges(check.listUnloadedRanges().Subtract(byterange.Decode(check.draft.OverwrittenRanges)))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/platform"
 	"sitefs/internal/storage/record"
 )
@@ -18,7 +19,7 @@ func (t *transaction) deferUnprovenReport(check *saveCheck) {
 	}
 	check.IsUnproven = false
 	t.putReview(&record.SaveReview{
-		SaveId: platform.NewID(t.volume.config.Runtime), DirectoryId: check.key.DirectoryID, Client: encodeClient(check.client), IsUnproven: true,
+		SaveId: platform.NewID(t.volume.config.Runtime), DirectoryId: check.key.DirectoryID, Client: localstate.EncodeClient(check.client), IsUnproven: true,
 		Saved: &record.Version{Content: check.incoming.Content, Streams: check.incoming.Streams}, Replaced: check.getOriginal(),
 		Record: check.found.Record, IsSameDevice: true, IsSameSite: true, NamesReplaced: true,
 	})
@@ -32,7 +33,7 @@ func (v *Volume) reviewUnprovenSave(ctx context.Context, review *record.SaveRevi
 	}
 	return v.updateIn(review.DirectoryId, func(t *transaction) error {
 		t.removeReview(review)
-		replaced := replacement{client: decodeClient(review.Client), directoryID: review.DirectoryId, version: review.Replaced}
+		replaced := replacement{client: localstate.DecodeClient(review.Client), directoryID: review.DirectoryId, version: review.Replaced}
 		return t.applyDecision(conflict.Decision{IsUnproven: !origin.HoldsChanges()}, replaced)
 	})
 }

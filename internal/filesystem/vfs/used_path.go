@@ -3,6 +3,7 @@ package vfs
 import (
 	"bytes"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
@@ -12,12 +13,12 @@ import (
 func (v *Volume) HasUsedPath(user string, directoryID uint64) (hasUsed bool, err error) {
 	userPart := []byte("\x00" + user + "\x00")
 	mayMatch := func(localKey, _ []byte) bool {
-		name := localKey[localKeyPrefixBytes:]
+		name := localKey[localstate.KeyPrefixBytes:]
 		return !hasUsed && bytes.HasPrefix(name[bytes.IndexByte(name, 0):], userPart)
 	}
 	err = v.read(func(view *replica.View) error {
-		pathHash := listPathHashes(view, directoryID)[0]
-		return scanRecordsIf(view, makeLocalKey(loadTable, directoryID), mayMatch, func(_ []byte, loaded *record.LoadRecord) {
+		pathHash := localstate.ListPathHashes(view, directoryID)[0]
+		return localstate.ScanIf(view, localstate.MakeKey(localstate.LoadTable, directoryID), mayMatch, func(_ []byte, loaded *record.LoadRecord) {
 			hasUsed = pathHash != 0 && loaded.PathHash == pathHash
 		})
 	})

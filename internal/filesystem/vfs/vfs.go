@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"time"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/storage/cache"
 )
 
@@ -38,7 +39,7 @@ var (
 // Limits. A longer or deeper path is an ErrInvalidName, and more data is an ErrTooLarge.
 const (
 	MaxPathBytes = 32767
-	MaxPathDepth = 512
+	MaxPathDepth = localstate.MaxPathDepth
 	MaxFileSize  = cache.MaxContentBytes
 	// MaxStreamCount and MaxStreamBytes bound all named streams of one file together.
 	MaxStreamCount = 128
@@ -74,11 +75,7 @@ type FileSystem interface {
 const AnyDescendant = "/*"
 
 // Client identifies who reads and saves, for load records and authorship.
-type Client struct {
-	GUID    [16]byte
-	User    string
-	Address string // Host without port.
-}
+type Client = localstate.Client
 
 // NodeID identifies a file or directory while any handle to it is open. It follows local renames and
 // survives another site's save. Another file that takes the name has its own. All streams of a file share it.

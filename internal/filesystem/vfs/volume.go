@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sitefs/internal/filesystem/fallback"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/filesystem/savestep"
@@ -94,8 +95,7 @@ type Volume struct {
 	// directoryChecks holds the IDs for checkRemovedDirectory, and moveChecks those for checkMovedDirectory.
 	directoryChecks, moveChecks *platform.TimerQueue[uint64]
 
-	// decodedRecords is keyed by the first byte of a value of the local state. Those are immutable.
-	decodedRecords kv.Cache[*byte, any]
+	localState *localstate.Store
 	// longNames holds the name that each short name last resolved to.
 	longNames kv.Cache[namespace.Key, string]
 	// appendLimiters outlive the nodes of their names, because a log is opened for each row.
@@ -113,7 +113,6 @@ type Volume struct {
 
 	events         eventQueue
 	notifications  notificationTimes
-	locks          heldLocks
 	removals       removalTable
 	visits         visitTable
 	reviews        reviewQueues
@@ -123,7 +122,7 @@ type Volume struct {
 	// heldDirectoryIDs maps each *branch with a draft to the ID of the directory that is held for it. Only the effects of transactions change it.
 	heldDirectoryIDs sync.Map
 	deletedFiles     deletedFileTable
-	// loadedDrafts and loadedDeletes are the records of flushedTable and deletedTable until their recovery.
+	// loadedDrafts and loadedDeletes are the records of FlushedTable and DeletedTable until their recovery.
 	loadedDrafts, loadedDeletes []*record.Draft
 	recovery                    recoveryState
 	// hasUnrecoveredDrafts is set until RecoverFlushedDrafts has returned.
@@ -163,7 +162,7 @@ func New(config Config) (*Volume, error) {
 		draftsByClient:   draftIndex{branches: map[Client][]*branch{}},
 		deletedFiles:     deletedFileTable{expiries: platform.NewTimerQueue[*deletedFile](config.Runtime, savestep.RecreateTimeout), byKey: map[namespace.Key]*deletedFile{}},
 		background:       platform.NewGroup(config.Runtime),
-		decodedRecords:   kv.Cache[*byte, any]{MaxBytes: 8 << 20},
+		localState:       localstate.NewStore(config.Runtime, config.Replica.Site(), config.GetSplitTime),
 		appendLimiters:   kv.Cache[namespace.Key, openfile.AppendLimiter]{MaxBytes: 1 << 20},
 		longNames:        kv.Cache[namespace.Key, string]{MaxBytes: 1 << 20},
 		removals:         removalTable{expiries: platform.NewTimerQueue[*removal](config.Runtime, savestep.GapTimeout)},
@@ -286,7 +285,7 @@ func (v *Volume) readNode(file *node, visit func(*replica.View) error) error {
 // transaction adds effects in memory and events to a replica transaction. Both happen only if it
 // commits, before any other task can see its changes.
 type transaction struct {
-	*replica.Transaction
+	localstate.Transaction
 	volume *Volume
 	// savedKeys are the names to pass to MarkSaved after the commit.
 	savedKeys   []namespace.Key
@@ -313,7 +312,7 @@ func (v *Volume) updateIn(scope uint64, change func(*transaction) error) error {
 	var t *transaction
 	var ownedContents []*record.Content
 	err := v.config.Replica.Update(scope, func(inner *replica.Transaction) error {
-		t = &transaction{Transaction: inner, volume: v}
+		t = &transaction{Transaction: localstate.Transaction{Transaction: inner, Store: v.localState}, volume: v}
 		err := change(t)
 		ownedContents = append(ownedContents, t.ownedContents...)
 		if err == nil {

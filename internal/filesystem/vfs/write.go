@@ -105,8 +105,8 @@ func (b *branch) validateSize(name string, size int64) error {
 // It needs both locks of the node, and may release node.mu meanwhile.
 func (h *fileHandle) beginChange(c change) (writeTime time.Time) {
 	b, s, now := h.branch, h.session, h.volume.now()
-	if revision, exists := s.stream.loadedRevisions[h.client.getWriter()]; exists {
-		delete(s.stream.loadedRevisions, h.client.getWriter())
+	if revision, exists := s.stream.loadedRevisions[getWriter(h.client)]; exists {
+		delete(s.stream.loadedRevisions, getWriter(h.client))
 		s.stream.performEffects(s.state.Load(revision))
 	}
 	h.supersedeReadPasses(c)
@@ -179,7 +179,7 @@ func (h *fileHandle) writeToSession(c change, write func(*cache.WorkingCopy) err
 	})
 	buffer, err := stream.getBuffer(target)
 	if err == nil {
-		buffer.SetWriter(h.client.getWriter())
+		buffer.SetWriter(getWriter(h.client))
 		err = write(buffer)
 	}
 	stream.execute(func() openfile.Effects {

@@ -3,7 +3,9 @@ package vfs
 import (
 	"slices"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/storage/record"
@@ -22,11 +24,11 @@ type sessionEvidence struct {
 	// hasLoadedFirstBase means that the device had that version, so that package openfile sees all that it lacks.
 	hasLoadedFirstBase bool
 	// excusedWrites covers the bytes of that version which the session has overwritten unseen under a lock.
-	excusedWrites rangeSet
+	excusedWrites byterange.Set
 	// isFirstBaseExcused means that a flush has replaced that version, and that all flushes so far were only an update of it.
 	isFirstBaseExcused bool
 	// skipped covers the writes of RecordSkippedWrite that were neither repeated nor reported.
-	skipped rangeSet
+	skipped byterange.Set
 	// wasTruncated is set once a handle has opened the session to overwrite the data.
 	wasTruncated bool
 	// hasLocked is set by a byte-range lock, and usesJournal by an SQLite transaction.
@@ -34,40 +36,40 @@ type sessionEvidence struct {
 	// followsUpdates is set once a handle has asked for ShareWorkingCopy, as a reader does with each byte-range lock.
 	followsUpdates bool
 	// written covers the session's changes that are in no version, and own all that no other session has replaced.
-	written, own rangeSet
+	written, own byterange.Set
 	// unread is the part of written that it had not read before.
-	unread rangeSet
+	unread byterange.Set
 	// read is what it has read, other than its own changes, and no other session has written since.
-	read rangeSet
+	read byterange.Set
 }
 
 // dataChange describes the data of a draft.
 type dataChange struct {
 	// written covers every byte in which it differs from the base.
-	written rangeSet
+	written byterange.Set
 	// isAppend means that it only extends the base, and isClosed that a close has added its last changes.
 	isAppend, isClosed bool
 }
 
 func (b *branch) newSessionEvidence() sessionEvidence {
 	if b.isNew {
-		return sessionEvidence{base: b.base.version, isNew: true}
+		return sessionEvidence{base: b.base.Version, isNew: true}
 	}
-	return sessionEvidence{base: b.base.version, firstBase: b.base.version}
+	return sessionEvidence{base: b.base.Version, firstBase: b.base.Version}
 }
 
 func (s *session) recordWrittenRange(start, end int64) {
 	s.recordUnloadedBase(start, end)
-	s.evidence.written.add(start, end)
-	s.evidence.skipped.remove(start, end)
-	for _, r := range s.evidence.read.listGaps(start, end) {
-		s.evidence.unread.add(r.start, r.end)
+	s.evidence.written.Add(start, end)
+	s.evidence.skipped.Remove(start, end)
+	for _, r := range s.evidence.read.ListGaps(start, end) {
+		s.evidence.unread.Add(r.Start, r.End)
 	}
-	s.evidence.own.add(start, end)
+	s.evidence.own.Add(start, end)
 	for _, other := range s.stream.sessions {
 		if other != s {
-			other.evidence.read.remove(start, end)
-			other.evidence.own.remove(start, end)
+			other.evidence.read.Remove(start, end)
+			other.evidence.own.Remove(start, end)
 		}
 	}
 }
@@ -77,7 +79,7 @@ func (s *openStream) forgetPublishedWrites() {
 	for _, session := range s.sessions {
 		if !session.isDirty() {
 			session.evidence.written, session.evidence.unread = nil, nil
-			delete(s.unloadedBases, session.client.getWriter())
+			delete(s.unloadedBases, getWriter(session.client))
 		}
 	}
 }
@@ -85,7 +87,7 @@ func (s *openStream) forgetPublishedWrites() {
 // plannedWrites are the ranges in which a planned draft differs from the head.
 type plannedWrites struct {
 	// own is the part of all that the flushing device has written.
-	all, own       rangeSet
+	all, own       byterange.Set
 	hasOtherDevice bool
 	// hasReadHead is that of the flushing session's openfile.Contribution. It matters only beside other sessions.
 	hasReadHead bool
@@ -97,12 +99,12 @@ func (s *session) describeWrites(planned openfile.Draft) (writes plannedWrites) 
 		return plannedWrites{all: written, own: written}
 	}
 	for _, contribution := range s.stream.state.ListContributions(planned) {
-		isOwn := contribution.Session.Owner == s.client.getWriter()
+		isOwn := contribution.Session.Owner == getWriter(s.client)
 		writes.hasReadHead = writes.hasReadHead || contribution.Session == s.state && contribution.HasReadHead
 		writes.hasOtherDevice = writes.hasOtherDevice || !isOwn
 		for _, r := range contribution.Written {
-			if writes.all.add(r.Start, r.End); isOwn {
-				writes.own.add(r.Start, r.End)
+			if writes.all.Add(r.Start, r.End); isOwn {
+				writes.own.Add(r.Start, r.End)
 			}
 		}
 	}
@@ -120,30 +122,30 @@ func (s *session) fillEvidence(draft *record.Draft, planned openfile.Draft) (cha
 	}
 	draft.WasTruncated, draft.IsLocked = evidence.wasTruncated, evidence.hasLocked || evidence.usesJournal
 	draft.UsesJournal = evidence.usesJournal
-	isPartial := conflict.KeepsOtherBytes(planned.Size-own.clip(planned.Size).countBytes(), planned.Size)
-	hasLoaded := evidence.read.countBytes() >= conflict.GetLoadBytes(planned.Size, 0)
+	isPartial := conflict.KeepsOtherBytes(planned.Size-own.Clip(planned.Size).CountBytes(), planned.Size)
+	hasLoaded := evidence.read.CountBytes() >= conflict.GetLoadBytes(planned.Size, 0)
 	draft.HasUnloadedWrites = hasOtherWrites && isPartial && planned.Size > 0 && !hasLoaded
 	if draft.IsNew {
 		draft.IsBaseShared = hasOtherWrites
 		return change
 	}
-	change.isAppend = planned.Size > namespace.DataSize(draft.Base) && len(writes.all.clip(namespace.DataSize(draft.Base))) == 0
+	change.isAppend = planned.Size > namespace.DataSize(draft.Base) && len(writes.all.Clip(namespace.DataSize(draft.Base))) == 0
 	// Package openfile has judged the writes against the versions since the session began, but not against earlier ones.
 	wasSavedSinceOpen := draft.FirstBase != nil || evidence.firstBase == nil
 	hasEarlierData := evidence.hasLoadedFirstBase || evidence.firstBase == nil || writes.hasReadHead && (isPartial || hasLoaded)
-	isOwnData := isWrittenBy(draft.Base, s.client)
+	isOwnData := localstate.IsWrittenBy(draft.Base, s.client)
 	wasRenamedByOther := draft.Base.SaveId != evidence.firstBase.GetSaveId() && draft.Base.MovedFrom != nil && draft.Base.User != s.client.User
 	draft.IsBaseShared = wasSavedSinceOpen && hasEarlierData && !isOwnData || wasRenamedByOther && isOwnData
-	draft.OverwrittenRanges, draft.ReadRanges = encodeRanges(own), encodeRanges(evidence.read)
+	draft.OverwrittenRanges, draft.ReadRanges = byterange.Encode(own), byterange.Encode(evidence.read)
 	// A database reads each page before it writes it.
 	if draft.KeptBytes = namespace.DataSize(draft.Base); !evidence.usesJournal {
 		judged := own // The partial writes of several devices are no whole save.
 		if hasOtherWrites && s.mayCarryWholeSave(planned, draft.KeptBytes) {
 			judged = writes.all
 		} else if takesTurns := hasOtherWrites || wasSavedSinceOpen && !isOwnData; takesTurns {
-			judged = own.subtract(own.subtract(evidence.unread)) // An editor, by contrast, may read only to make a backup.
+			judged = own.Subtract(own.Subtract(evidence.unread)) // An editor, by contrast, may read only to make a backup.
 		}
-		draft.KeptBytes -= judged.clip(draft.KeptBytes).countBytes()
+		draft.KeptBytes -= judged.Clip(draft.KeptBytes).CountBytes()
 	}
 	return change
 }
@@ -152,15 +154,15 @@ func (s *session) fillEvidence(draft *record.Draft, planned openfile.Draft) (cha
 // save gets no check of its own.
 func (s *session) mayCarryWholeSave(planned openfile.Draft, baseSize int64) bool {
 	return slices.ContainsFunc(s.stream.state.ListContributions(planned), func(contribution openfile.Contribution) bool {
-		var unread rangeSet
+		var unread byterange.Set
 		if index := slices.IndexFunc(s.stream.sessions, func(other *session) bool { return other.state == contribution.Session }); index >= 0 {
 			unread = s.stream.sessions[index].evidence.unread
 		} else {
 			for _, r := range contribution.Written {
-				unread.add(r.Start, r.End)
+				unread.Add(r.Start, r.End)
 			}
 		}
-		return contribution.Session != s.state && !conflict.KeepsOtherBytes(baseSize-unread.clip(baseSize).countBytes(), baseSize)
+		return contribution.Session != s.state && !conflict.KeepsOtherBytes(baseSize-unread.Clip(baseSize).CountBytes(), baseSize)
 	})
 }
 
@@ -172,14 +174,14 @@ func (s *session) listStreamWrites(sealed *record.Version, planned openfile.Draf
 	}
 	opened, _ := locateStream(evidence.firstBase, name)
 	written, _ := locateStream(sealed, name)
-	keptBytes := planned.Size - s.describeWrites(planned).own.clip(planned.Size).countBytes()
+	keptBytes := planned.Size - s.describeWrites(planned).own.Clip(planned.Size).CountBytes()
 	write := &record.StreamWrite{
-		Name: name, Client: encodeClient(s.client), OpenedWriteId: opened.GetWriteId(), WriteId: written.GetWriteId(),
+		Name: name, Client: localstate.EncodeClient(s.client), OpenedWriteId: opened.GetWriteId(), WriteId: written.GetWriteId(),
 		IsPartial: planned.Size > 0 && conflict.KeepsOtherBytes(keptBytes, planned.Size), IsLocked: evidence.hasLocked,
-		WasJudged: s.hasLaterStreamHead(), HasLoaded: evidence.read.countBytes() >= max(1, conflict.GetLoadBytes(opened.GetSize(), 0)),
+		WasJudged: s.hasLaterStreamHead(), HasLoaded: evidence.read.CountBytes() >= max(1, conflict.GetLoadBytes(opened.GetSize(), 0)),
 	}
 	isOwn := func(earlier *record.StreamWrite) bool {
-		return isSameName(earlier.Name, name) && decodeClient(earlier.Client).isSameDevice(s.client)
+		return isSameName(earlier.Name, name) && localstate.DecodeClient(earlier.Client).IsSameDevice(s.client)
 	}
 	if index := slices.IndexFunc(writes, isOwn); index >= 0 { // That flush is in no version yet.
 		write.OpenedWriteId, write.WasJudged, write.IsPartial = writes[index].OpenedWriteId, writes[index].WasJudged, writes[index].IsPartial && write.IsPartial
@@ -187,22 +189,14 @@ func (s *session) listStreamWrites(sealed *record.Version, planned openfile.Draf
 	return append(slices.DeleteFunc(slices.Clone(writes), isOwn), write)
 }
 
-func encodeRanges(ranges rangeSet) (bounds []int64) {
-	bounds = slices.Grow(bounds, 2*len(ranges))
-	for _, r := range ranges {
-		bounds = append(bounds, r.start, r.end)
-	}
-	return bounds
-}
-
 // attributeRead returns the version that a read of source has loaded, and the ranges that are not the device's own writes.
-func (h *fileHandle) attributeRead(source *snapshot, offset, length int64) (*snapshot, rangeSet) {
-	ranges := rangeSet{{offset, offset + length}}
+func (h *fileHandle) attributeRead(source *localstate.Snapshot, offset, length int64) (*localstate.Snapshot, byterange.Set) {
+	ranges := byterange.Set{{Start: offset, End: offset + length}}
 	if s := h.session; s == nil {
 		h.recordPinnedRead(offset, offset+length)
-	} else if len(s.evidence.read) < maxRangeCount {
-		for _, r := range ranges.subtract(s.evidence.written) {
-			s.evidence.read.add(r.start, r.end)
+	} else if len(s.evidence.read) < byterange.MaxCount {
+		for _, r := range ranges.Subtract(s.evidence.written) {
+			s.evidence.read.Add(r.Start, r.End)
 		}
 	}
 	b, written := h.findOwnWrites(source)
@@ -211,17 +205,17 @@ func (h *fileHandle) attributeRead(source *snapshot, offset, length int64) (*sna
 	} else if b.isNew || len(written) == 0 {
 		return b.base, nil
 	}
-	return b.base, written.listGaps(offset, min(offset+length, namespace.DataSize(b.base.version)))
+	return b.base, written.ListGaps(offset, min(offset+length, namespace.DataSize(b.base.Version)))
 }
 
 // findOwnWrites returns the branch whose changes by the device itself the handle may read, and their ranges, or nil.
-func (h *fileHandle) findOwnWrites(source *snapshot) (*branch, rangeSet) {
+func (h *fileHandle) findOwnWrites(source *localstate.Snapshot) (*branch, byterange.Set) {
 	if h.session != nil && (h.hasWritten || h.session.isDirty() || h.branch.isNew) {
 		return h.branch, h.session.evidence.own
 	}
 	dirty := h.node.getDirtyBranch()
-	isOwnFlush := dirty != nil && dirty.flushed != nil && dirty.flushedBy.client.isSameDevice(h.client)
-	if isOwnFlush && (h.branch == dirty || source.version.GetSaveId() == dirty.flushed.Version.SaveId) {
+	isOwnFlush := dirty != nil && dirty.flushed != nil && dirty.flushedBy.client.IsSameDevice(h.client)
+	if isOwnFlush && (h.branch == dirty || source.Version.GetSaveId() == dirty.flushed.Version.SaveId) {
 		return dirty, dirty.flushedChange.written
 	} else if h.branch != nil && h.branch.isNew {
 		return h.branch, nil
@@ -234,8 +228,8 @@ func (h *fileHandle) recordPinnedRead(start, end int64) {
 	if len(h.node.branches) == 0 || h.pinned == nil {
 		return
 	}
-	version := h.pinned.version
-	if unread := h.reads.delivered.listGaps(0, namespace.DataSize(version)); len(unread.subtract(rangeSet{{start, end}})) > 0 {
+	version := h.pinned.Version
+	if unread := h.reads.delivered.ListGaps(0, namespace.DataSize(version)); len(unread.Subtract(byterange.Set{{Start: start, End: end}})) > 0 {
 		return
 	}
 	for _, b := range h.node.branches {
@@ -255,7 +249,7 @@ func (h *fileHandle) readsOtherDeviceWrites() bool {
 	if h.session == nil || !h.isDataStream() {
 		return false
 	}
-	hasOtherDraft := h.branch.flushed.GetIsDataModified() && !h.branch.flushedBy.client.isSameDevice(h.client)
+	hasOtherDraft := h.branch.flushed.GetIsDataModified() && !h.branch.flushedBy.client.IsSameDevice(h.client)
 	return hasOtherDraft || slices.ContainsFunc(h.session.stream.sessions, func(s *session) bool { return s != h.session && s.isDirty() })
 }
 
@@ -266,7 +260,7 @@ func (h *fileHandle) countSharedBytes(source *record.Content) int64 {
 	if s := h.session; s != nil && len(s.stream.pendingEffects) == 0 {
 		content = *s.stream.contents[s.state.Content()]
 	} else if s == nil && h.pinned != nil {
-		content.sealed = h.pinned.version.Content
+		content.sealed = h.pinned.Version.Content
 	}
 	h.node.mu.Unlock()
 	if content.buffer != nil {
