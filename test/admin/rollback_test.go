@@ -14,7 +14,7 @@ import (
 
 func TestDrainedGatewayReturnsToThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	oldBinary, link := buildRelease(t, format4Release), filepath.Join(t.TempDir(), "sitefs")
+	oldBinary, link := buildRelease(t, format5Release), filepath.Join(t.TempDir(), "sitefs")
 	installBinary(t, oldBinary, link)
 	f := launchFixture(t, cluster.Options{NoDelay: true, SiteCount: 2, GatewayBinary: link})
 	restartWith := func(binary string) {

@@ -20,7 +20,7 @@ func TestPromisesHoldDuringARollingUpgrade(t *testing.T) {
 	const stageDuration = 5 * time.Second
 	nodes := []string{"site01", "sequencer1", "site02", "sequencer2", "site03"}
 	link := filepath.Join(t.TempDir(), "sitefs")
-	installBinary(t, buildRelease(t, format4Release), link)
+	installBinary(t, buildRelease(t, format5Release), link)
 	f := launchFixture(t, cluster.Options{Profile: "trio", GatewayBinary: link})
 	profile, err := cluster.LookupProfile("firm")
 	require.NoError(t, err)
@@ -69,6 +69,6 @@ func TestPromisesHoldDuringARollingUpgrade(t *testing.T) {
 	result.WriteText(t.Output())
 	require.NoError(t, result.Err())
 	require.NotEmpty(t, query[[]api.Conflict](f, 0, "conflicts"), "no saves collided")
-	f.waitUntil("format version 5", func() bool { return query[api.Status](f, 0, "status").FormatVersion == 5 })
+	f.waitUntil("format version 6", func() bool { return query[api.Status](f, 0, "status").FormatVersion == 6 })
 	f.requireExit(0, 0, "verify", "--read-content")
 }

@@ -17,8 +17,8 @@ import (
 	"sitefs/testbed/cluster"
 )
 
-// The last commits whose highest format versions are 1 to 4.
-const format1Release, format2Release, format3Release, format4Release = "f44568d", "3c69b17", "9e351ba", "df049876"
+// The last commits whose highest format versions are 1 to 5.
+const format1Release, format2Release, format3Release, format4Release, format5Release = "f44568d", "3c69b17", "9e351ba", "df049876", "5c889882"
 
 // releaseBuilds maps a commit to the function that compiles it once.
 var releaseBuilds sync.Map
@@ -44,7 +44,7 @@ func installBinary(t *testing.T, binary, link string) {
 
 func TestFleetUpgradesOneOfficeAtATime(t *testing.T) {
 	t.Parallel()
-	oldBinary, newBinary, link := buildRelease(t, format4Release), filepath.Join(binaryDirectory, "sitefs"), filepath.Join(t.TempDir(), "sitefs")
+	oldBinary, newBinary, link := buildRelease(t, format5Release), filepath.Join(binaryDirectory, "sitefs"), filepath.Join(t.TempDir(), "sitefs")
 	install := func(binary string) { installBinary(t, binary, link) }
 	install(oldBinary)
 	f := launchFixture(t, cluster.Options{NoDelay: true, SiteCount: 3, GatewayBinary: link})
@@ -94,11 +94,11 @@ func TestFleetUpgradesOneOfficeAtATime(t *testing.T) {
 		return len(warnings) == 1 && strings.Count(warnings[0], "disk") == 2
 	})
 	status := query[api.Status](f, 0, "status")
-	require.EqualValues(t, 4, status.FormatVersion)
+	require.EqualValues(t, 5, status.FormatVersion)
 	require.Regexp(t, "site02.*site03", status.Warnings[0])
 	require.False(t, status.Sites[1].HasDifferentDigest)
 	doctorOutput, _, _ := f.runCommand(0, "doctor")
-	require.Regexp(t, "format version 4, expected 5.*site02.*site03", doctorOutput)
+	require.Regexp(t, "format version 5, expected 6.*site02.*site03", doctorOutput)
 
 	time.Sleep(2 * time.Second) // The retention of the collections below, and the resolution of the store's clock.
 	install(oldBinary)
@@ -113,9 +113,9 @@ func TestFleetUpgradesOneOfficeAtATime(t *testing.T) {
 		return len(warnings) == 1 && strings.Count(warnings[0], "disk") == 1
 	})
 	f.requireExit(0, 1, "retire", "site03", "--force")
-	f.waitUntil("format version 5", func() bool {
+	f.waitUntil("format version 6", func() bool {
 		output, _, _ := f.runCommand(0, "doctor")
-		return strings.Contains(output, "format version 5") && query[api.Status](f, 0, "status").FormatVersion == 5
+		return strings.Contains(output, "format version 6") && query[api.Status](f, 0, "status").FormatVersion == 6
 	})
 
 	install(oldBinary)
@@ -133,7 +133,7 @@ func TestFleetUpgradesOneOfficeAtATime(t *testing.T) {
 
 func TestVolumeOfAnEarlierReleaseIsRaisedBeforeItIsServed(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{format1Release, format2Release, format3Release} {
+	for _, release := range []string{format1Release, format2Release, format3Release, format4Release} {
 		t.Run(release, func(t *testing.T) {
 			oldBinary, newBinary, link := buildRelease(t, release), filepath.Join(binaryDirectory, "sitefs"), filepath.Join(t.TempDir(), "sitefs")
 			installBinary(t, oldBinary, link)

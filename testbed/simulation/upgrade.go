@@ -33,12 +33,11 @@ func (s *simulation) writeVolume(ctx context.Context, runtime platform.Runtime, 
 		_, err := feed.OpenVolume(ctx, runtime, store)
 		return err
 	}
-	volume := record.Encode(&feedpb.Volume{FormatVersion: namespace.FormatVersion4, Id: 1})
+	volume := record.Encode(&feedpb.Volume{FormatVersion: namespace.FormatVersion5, Id: 1})
 	if _, err := store.Put(ctx, "volume", volume, objectstore.Condition{}); err != nil {
 		return err
 	}
-	first := &record.Record{Kind: &record.Record_FormatVersion{FormatVersion: namespace.FormatVersion4}}
-	_, _, err := feed.NewLog(runtime, store, nil, feed.Tuning{}).Append(ctx, feed.Cursor{}, first)
+	_, _, err := feed.NewLog(runtime, store, nil, feed.Tuning{}).Append(ctx, feed.Cursor{}, namespace.NewRaiseRecord(namespace.FormatVersion5))
 	return err
 }
 

@@ -15,16 +15,20 @@ const (
 	FormatVersion3 = 3
 	FormatVersion4 = 4
 	FormatVersion5 = 5
+	FormatVersion6 = 6
 	// FormatVersion is the highest version that this release implements.
-	FormatVersion = FormatVersion5
+	FormatVersion = FormatVersion6
 )
 
 // FirstFormat2Field is the lowest field number, in any message, that version 1 does not know.
 const FirstFormat2Field = 40
 
 // NewFormatVersionRecord returns the record that raises a volume to FormatVersion.
-func NewFormatVersionRecord() *record.Record {
-	return &record.Record{Kind: &record.Record_FormatVersion{FormatVersion: FormatVersion}}
+func NewFormatVersionRecord() *record.Record { return NewRaiseRecord(FormatVersion) }
+
+// NewRaiseRecord returns the record that raises a volume to formatVersion.
+func NewRaiseRecord(formatVersion uint32) *record.Record {
+	return &record.Record{Kind: &record.Record_FormatVersion{FormatVersion: formatVersion}}
 }
 
 // convertToFormat1 returns the part of change that a version 1 gateway applies, so that the rows of

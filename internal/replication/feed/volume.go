@@ -66,9 +66,9 @@ func OpenVolume(ctx context.Context, runtime platform.Runtime, store objectstore
 	return volume, err
 }
 
-// RaiseVolumeFormat gives the volume object, if there is one, the format version that the feed has been
+// RaiseVolumeFormat gives the volume object, if there is one, the formatVersion that the feed has been
 // raised to. An older release then stops before it registers or writes anything.
-func RaiseVolumeFormat(ctx context.Context, store objectstore.Store) error {
+func RaiseVolumeFormat(ctx context.Context, store objectstore.Store, formatVersion uint32) error {
 	object, err := store.Get(ctx, volumeKey, objectstore.GetOptions{})
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return nil
@@ -77,8 +77,8 @@ func RaiseVolumeFormat(ctx context.Context, store objectstore.Store) error {
 	if err == nil {
 		err = record.Decode(object.Body, message)
 	}
-	if err == nil && message.FormatVersion < volumeFormatVersion {
-		message.FormatVersion = volumeFormatVersion
+	if err == nil && message.FormatVersion < formatVersion {
+		message.FormatVersion = formatVersion
 		_, err = store.Put(ctx, volumeKey, record.Encode(message), objectstore.ExpectETag(object.ETag))
 	}
 	return err

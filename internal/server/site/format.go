@@ -13,8 +13,8 @@ import (
 const (
 	maxFormatCheckInterval = time.Minute
 	// minServedFormatVersion is that of the previous release, whose gateways may run beside this one. An
-	// older volume is raised at once, which stops the gateways that still use it.
-	minServedFormatVersion = namespace.FormatVersion4
+	// older volume is raised to it at once, which stops the gateways that still use it.
+	minServedFormatVersion = namespace.FormatVersion5
 )
 
 // waitForServedFormat keeps this gateway from storing anything beside those of an older release.
@@ -54,6 +54,9 @@ func (s *Site) tryRaiseFormatVersion(ctx context.Context) (isRaised bool, err er
 	ctx, cancel := s.config.Runtime.WithTimeout(ctx, maxFormatCheckInterval)
 	defer cancel()
 	if s.Index.FormatVersion() < namespace.FormatVersion {
+		if err := s.raiseFormatVersionTo(ctx, minServedFormatVersion); err != nil {
+			return false, err
+		}
 		outdated, err := s.listAwaitedGateways(ctx)
 		if err != nil {
 			return false, err
@@ -61,20 +64,24 @@ func (s *Site) tryRaiseFormatVersion(ctx context.Context) (isRaised bool, err er
 		if s.outdatedGateways.Store(&outdated); len(outdated) > 0 {
 			return false, nil
 		}
-		if err := s.Feed.Publish(ctx, namespace.NewFormatVersionRecord()); err != nil {
-			return false, err
-		}
-		s.config.Logger.Info("the volume's format was raised", "format_version", namespace.FormatVersion)
 	}
-	err = feed.RaiseVolumeFormat(ctx, s.Store)
+	err = s.raiseFormatVersionTo(ctx, namespace.FormatVersion)
 	return err == nil, err
+}
+
+// raiseFormatVersionTo gives the feed at least formatVersion, and the volume object the version of the feed.
+func (s *Site) raiseFormatVersionTo(ctx context.Context, formatVersion uint32) error {
+	if s.Index.FormatVersion() < formatVersion {
+		if err := s.Feed.Publish(ctx, namespace.NewRaiseRecord(formatVersion)); err != nil {
+			return err
+		}
+		s.config.Logger.Info("the volume's format was raised", "format_version", formatVersion)
+	}
+	return feed.RaiseVolumeFormat(ctx, s.Store, max(formatVersion, s.Index.FormatVersion()))
 }
 
 // listAwaitedGateways describes the gateways that must be upgraded before the format is raised.
 func (s *Site) listAwaitedGateways(ctx context.Context) (_ []string, err error) {
-	if s.Index.FormatVersion() < minServedFormatVersion {
-		return nil, nil
-	}
 	gateways := fleet.Fleet{ReplacedCutoff: s.config.Runtime.Now().Add(-fleet.ReplacedDiskTimeout)}
 	if gateways.Disks, err = fleet.ListDisks(ctx, s.config.Runtime, s.Store, nil); err != nil {
 		return nil, err

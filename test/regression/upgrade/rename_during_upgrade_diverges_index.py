@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """operator11-1 (F15, I18): during a rolling upgrade, bob renames alice's drawing in an upgraded office, and alice saves it with a backup.
 
-The index of the office that still has df049876 then differs from the others, also after its upgrade. Needs SITEFS_FORMAT_4_BIN.
+The index of the office that still has the previous release then differs from the others, also after its upgrade. Needs SITEFS_FORMAT_5_BIN.
 --control: alice renames the drawing herself.
 """
 import os
@@ -9,7 +9,7 @@ import os
 import operator_harness
 from operator_harness import IS_CONTROL, check_equal, make_content, require, run_scenario, wait_until
 
-operator_harness.OLD_BIN_DIRECTORY = os.path.abspath(os.environ["SITEFS_FORMAT_4_BIN"])
+operator_harness.OLD_BIN_DIRECTORY = os.path.abspath(os.environ["SITEFS_FORMAT_5_BIN"])
 
 
 def run_test(cluster):

@@ -2,7 +2,7 @@
 """A drained gateway cannot return to the previous release: it exits with "corrupt record".
 
 A client has a database open, updates 100 pages, flushes, updates one more and flushes. The operator runs
-`sitefs drain`, stops the gateway and starts the previous release. Needs SITEFS_FORMAT_4_BIN.
+`sitefs drain`, stops the gateway and starts the previous release. Needs SITEFS_FORMAT_5_BIN.
 --disconnect: the client also has an unflushed write, and the operator runs `drain --disconnect`.
 --closed: the client closes the file just before the drain.
 --control: the first update has 10 pages instead of 100.
@@ -11,7 +11,7 @@ A drain that exits with an error, so that the gateway does not count as drained,
 import operator_harness
 from operator_harness import *
 
-operator_harness.OLD_BIN_DIRECTORY = os.path.abspath(os.environ["SITEFS_FORMAT_4_BIN"])
+operator_harness.OLD_BIN_DIRECTORY = os.path.abspath(os.environ["SITEFS_FORMAT_5_BIN"])
 
 PAGE_BYTES = 4096
 
@@ -32,8 +32,8 @@ def run_test(cluster):
         client.close(handle)
     elif is_disconnect:
         client.write(handle, os.urandom(PAGE_BYTES), 460 * PAGE_BYTES)
-    if cluster.query_json(0, "status")["format_version"] != 4:
-        raise RuntimeError("format_version is not 4")
+    if cluster.query_json(0, "status")["format_version"] != 5:
+        raise RuntimeError("format_version is not 5")
     if cluster.run_command(0, "drain", "--timeout", "60s", *["--disconnect"] * is_disconnect).returncode:
         return
     try:

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """An office tries a pair, goes back to one gateway and to the previous release, and later upgrades again.
 
-The saves that are unstored at that second upgrade vanish. Needs SITEFS_FORMAT_4_BIN.
+The saves that are unstored at that second upgrade vanish. Needs SITEFS_FORMAT_5_BIN.
 --control: the members never change roles, so the remaining gateway has never been a standby.
 An old release that refuses the state directory with exit code 6, or a pair that is refused at the previous format version, also passes.
 """
@@ -9,7 +9,7 @@ import re
 import operator_harness
 from operator_harness import *
 
-operator_harness.OLD_BIN_DIRECTORY = OLD_BIN_DIRECTORY = os.path.abspath(os.environ["SITEFS_FORMAT_4_BIN"])
+operator_harness.OLD_BIN_DIRECTORY = OLD_BIN_DIRECTORY = os.path.abspath(os.environ["SITEFS_FORMAT_5_BIN"])
 
 
 def get_free_port():
