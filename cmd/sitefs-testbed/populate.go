@@ -13,7 +13,7 @@ func newPopulateCommand() *cobra.Command {
 	var options scale.PopulateOptions
 	var storeAddress string
 	command := &cobra.Command{
-		Use:   "populate --dir DIRECTORY --store ADDRESS",
+		Use:   "populate --store ADDRESS",
 		Short: "Fill a new volume with a generated namespace, for separate machines",
 		Long: "Run it after sitefs init and before any gateway or sequencer starts. The files have no content.\n" +
 			"With --changes it appends saves to that volume's feed: stop its gateways and sequencers first.",
@@ -31,7 +31,6 @@ func newPopulateCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.Directory, "dir", "", "new directory for a temporary index of about 200 bytes per file")
 	flags.IntVar(&options.FileCount, "files", 1_000_000, "files in the namespace")
 	flags.IntVar(&options.ChangeCount, "changes", 0, "saves to append to a volume that was populated with --files files")
 	flags.BoolVar(&options.IsUniform, "uniform", false, uniformUsage)
@@ -39,7 +38,7 @@ func newPopulateCommand() *cobra.Command {
 	flags.StringVar(&options.Store.Bucket, "bucket", "sitefs", "bucket of the volume")
 	flags.StringVar(&options.Store.AccessKey, "access-key", "", "access key ID")
 	flags.StringVar(&options.Store.SecretKey, "secret-key", "", "secret access key")
-	for _, name := range []string{"dir", "store", "access-key", "secret-key"} {
+	for _, name := range []string{"store", "access-key", "secret-key"} {
 		_ = command.MarkFlagRequired(name)
 	}
 	return command

@@ -93,9 +93,7 @@ func newPopulator(options cluster.Options, fileCount int) func(context.Context, 
 		if _, err := os.Stat(markerPath); err == nil {
 			return nil
 		}
-		indexDirectory := filepath.Join(options.Directory, "populate")
-		defer os.RemoveAll(indexDirectory)
-		if _, err := scale.PopulateVolume(ctx, scale.PopulateOptions{Store: store, Directory: indexDirectory, FileCount: fileCount, Logger: options.Logger}); err != nil {
+		if _, err := scale.PopulateVolume(ctx, scale.PopulateOptions{Store: store, FileCount: fileCount, Logger: options.Logger}); err != nil {
 			return err
 		}
 		return os.WriteFile(markerPath, nil, 0o600)

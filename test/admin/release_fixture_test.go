@@ -75,7 +75,7 @@ func TestWriteReleaseFixture(t *testing.T) {
 	f.Apply(cluster.EmptyDisk, "store1")
 	f.requireExit(0, 1, "init")
 	access := f.Store()
-	output, err := exec.Command(filepath.Join(*releaseDirectory, "sitefs-testbed"), "populate", "--dir", filepath.Join(t.TempDir(), "index"),
+	output, err := exec.Command(filepath.Join(*releaseDirectory, "sitefs-testbed"), "populate",
 		"--store", access.Addresses[0], "--access-key", access.AccessKey, "--secret-key", access.SecretKey, "--files", fmt.Sprint(snapshotFileCount)).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	f.Apply(cluster.Kill, "store1")

@@ -1,7 +1,6 @@
 package scale
 
 import (
-	"log/slog"
 	"math/rand/v2"
 	"testing"
 
@@ -13,11 +12,7 @@ import (
 // BenchmarkApplySaves measures the index alone during a catch-up: 10,000 saves per update.
 func BenchmarkApplySaves(b *testing.B) {
 	const saveCount = 10_000
-	builder, err := openBuilder(b.TempDir(), nil, slog.New(slog.DiscardHandler))
-	require.NoError(b, err)
-	defer func() { require.NoError(b, builder.close()) }()
-	tree, err := builder.buildNamespace(b.Context(), 500_000)
-	require.NoError(b, err)
+	builder, tree := applyNamespace(b, 500_000)
 	for generation := uint64(2); b.Loop(); {
 		b.StopTimer()
 		var batches []*record.Batch

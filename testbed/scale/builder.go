@@ -3,7 +3,6 @@ package scale
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"sync"
@@ -19,6 +18,7 @@ import (
 )
 
 const (
+	generatorSite        = "generator"
 	namespaceSeed        = 1
 	recordsPerBuildBatch = 20_000
 	// firstBuildPosition is beyond the few batches that a new cluster writes by itself.
@@ -54,18 +54,23 @@ func (b *builder) close() error {
 
 // applyRecords applies a batch that is not in the bucket's feed.
 func (b *builder) applyRecords(ctx context.Context, records []*record.Record) error {
-	batch := &record.Batch{Sequence: b.index.Position() + 1, Submissions: []*record.Submission{{Site: "generator", Records: records}}}
+	batch := &record.Batch{Sequence: b.index.Position() + 1, Submissions: []*record.Submission{{Site: generatorSite, Records: records}}}
 	return b.index.ApplyBatches(ctx, []*record.Batch{batch}, b.maker.generateBytes(32))
 }
 
-// applyGenerated applies the records that generate adds. Concurrent calls of add are allowed.
-func (b *builder) applyGenerated(ctx context.Context, generate func(ctx context.Context, add func(*record.Record)) error) error {
+// applyPadding selects the current format version and moves the index to firstBuildPosition.
+func (b *builder) applyPadding(ctx context.Context) error {
 	padding := make([]*record.Batch, firstBuildPosition)
 	for offset := range padding {
 		padding[offset] = &record.Batch{Sequence: uint64(offset + 1)}
 	}
 	padding[0].Submissions = []*record.Submission{{Records: []*record.Record{namespace.NewFormatVersionRecord()}}}
-	err := b.index.ApplyBatches(ctx, padding, nil)
+	return b.index.ApplyBatches(ctx, padding, nil)
+}
+
+// applyGenerated applies the records that generate adds. Concurrent calls of add are allowed.
+func (b *builder) applyGenerated(ctx context.Context, generate func(ctx context.Context, add func(*record.Record)) error) error {
+	err := b.applyPadding(ctx)
 	if err != nil {
 		return err
 	}
@@ -99,28 +104,6 @@ func (b *builder) applyGenerated(ctx context.Context, generate func(ctx context.
 	return errors.Join(err, generateErr, ctx.Err())
 }
 
-// buildNamespace generates fileCount files that have no entry objects.
-func (b *builder) buildNamespace(ctx context.Context, fileCount int) (*generator, error) {
-	tree, maker := newGenerator(namespaceSeed), newRecordMaker(2)
-	return tree, b.applyGenerated(ctx, func(ctx context.Context, add func(*record.Record)) error {
-		tree.visitDirectory = func(directory *treeDirectory) { add(maker.makeDirectoryRecord(directory)) }
-		tree.visitFile = func(file treeFile) { add(maker.makeOutcomeRecord(file, 1)) }
-		tree.generateFiles(ctx, fileCount)
-		return nil
-	})
-}
-
-// storeNamespace generates fileCount files and stores their snapshot.
-func (b *builder) storeNamespace(ctx context.Context, fileCount int, report *Report) (*generator, error) {
-	tree, err := b.buildNamespace(ctx, fileCount)
-	if err != nil {
-		return nil, err
-	}
-	report.add("files", float64(tree.fileCount), "")
-	report.add("directories", float64(tree.directoryCount), "")
-	return tree, b.storeSnapshot(ctx, report)
-}
-
 func (b *builder) pruneOccasionally() error {
 	checkpoint := b.index.Checkpoint()
 	if checkpoint.Position%250 != 0 {
@@ -140,13 +123,7 @@ func (b *builder) storeSnapshot(ctx context.Context, report *Report) error {
 	if err != nil {
 		return err
 	}
-	var storedBytes int64
-	for _, shard := range snapshot.Layers[len(snapshot.Layers)-1].Shards {
-		storedBytes += shard.StoredSize
-	}
-	name := fmt.Sprintf("snapshot layer %d", len(snapshot.Layers))
-	report.add(name+": size", float64(storedBytes)/1e6, "MB")
-	report.add(name+": time to write", time.Since(start).Seconds(), "s")
+	report.addSnapshot(snapshot.Snapshot, start)
 	log := feed.NewLog(platform.System{}, b.store, b.logger, feed.Tuning{})
 	return log.RaiseFloor(ctx, feed.Cursor{Position: snapshot.Position(), Hash: snapshot.Checkpoint.BatchHash})
 }
@@ -154,7 +131,7 @@ func (b *builder) storeSnapshot(ctx context.Context, report *Report) error {
 // followFeed applies the bucket's feed up to its end.
 func (b *builder) followFeed(ctx context.Context) error {
 	client := feed.NewClient(feed.ClientConfig{
-		Runtime: platform.System{}, Store: b.store, Site: "generator", State: b.index, Index: b.index, Logger: b.logger,
+		Runtime: platform.System{}, Store: b.store, Site: generatorSite, State: b.index, Index: b.index, Logger: b.logger,
 	})
 	runContext, stop := context.WithCancel(ctx)
 	defer stop()

@@ -177,7 +177,7 @@ func appendChanges(ctx context.Context, log *feed.Log, tree *generator, changeCo
 		}
 		records = append(records, maker.makeSaveRecords(file, generation)...)
 		if len(records) == 2*changesPerBatch || isLast {
-			batches, records = append(batches, &record.Batch{Submissions: []*record.Submission{{Site: "generator", Records: records}}}), nil
+			batches, records = append(batches, &record.Batch{Submissions: []*record.Submission{{Site: generatorSite, Records: records}}}), nil
 		}
 		if len(batches) == batchesPerAppend || isLast {
 			cursor, err = log.AppendBulk(ctx, cursor, batches)

@@ -178,7 +178,7 @@ func (d *deployment) buildVolume(ctx context.Context, build func(*builder) error
 // storeNamespace is buildVolume for a generated namespace, which becomes the volume's snapshot.
 func (d *deployment) storeNamespace(ctx context.Context, fileCount int, report *Report) (opened *builder, tree *generator, err error) {
 	opened, err = d.buildVolume(ctx, func(b *builder) (err error) {
-		tree, err = b.storeNamespace(ctx, fileCount, report)
+		tree, err = storeNamespace(ctx, b.store, fileCount, report)
 		return err
 	})
 	return opened, tree, err

@@ -56,7 +56,7 @@ func MeasureLookups(ctx context.Context, options LookupOptions) (*Report, error)
 	return report, err
 }
 
-// regenerateSamples returns the samples of the namespace that buildNamespace makes for fileCount.
+// regenerateSamples returns the samples of the namespace that storeNamespace makes for fileCount.
 func regenerateSamples(ctx context.Context, fileCount int) *generator {
 	tree := newGenerator(namespaceSeed)
 	tree.visitDirectory, tree.visitFile = func(*treeDirectory) {}, func(treeFile) {}

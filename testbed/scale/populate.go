@@ -2,10 +2,8 @@ package scale
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/feed"
@@ -15,9 +13,7 @@ import (
 
 // PopulateOptions configures PopulateVolume.
 type PopulateOptions struct {
-	Store cluster.StoreAccess
-	// Directory holds the temporary index. It must not exist.
-	Directory string
+	Store     cluster.StoreAccess
 	FileCount int
 	// ChangeCount, if set, appends that many saves to a volume that was populated with FileCount files.
 	ChangeCount int
@@ -60,14 +56,6 @@ func PopulateVolume(ctx context.Context, options PopulateOptions) (report *Repor
 	if end.Position > 1 { // Batch 1 selects the format version.
 		return nil, fmt.Errorf("the feed of bucket %q ends at position %d, expected a volume that no gateway has used", options.Store.Bucket, end.Position)
 	}
-	if err := os.Mkdir(options.Directory, 0o700); err != nil {
-		return nil, err
-	}
-	builder, err := openBuilder(options.Directory, store, options.Logger)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, builder.close()) }()
-	_, err = builder.storeNamespace(ctx, options.FileCount, report)
+	_, err = storeNamespace(ctx, store, options.FileCount, report)
 	return report, err
 }

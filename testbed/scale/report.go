@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
+	"sitefs/internal/storage/record"
 	"sitefs/testbed/workload"
 )
 
@@ -32,6 +34,17 @@ func (r *Report) addRequests(prefix string, usage workload.Usage) {
 	for _, key := range slices.Sorted(maps.Keys(usage.StoreRequests)) {
 		r.add(prefix+": "+key, float64(usage.StoreRequests[key]), "requests")
 	}
+}
+
+// addSnapshot adds the figures of the last layer of snapshot, whose writing began at start.
+func (r *Report) addSnapshot(snapshot *record.Snapshot, start time.Time) {
+	var storedBytes int64
+	for _, shard := range snapshot.Layers[len(snapshot.Layers)-1].Shards {
+		storedBytes += shard.StoredSize
+	}
+	name := fmt.Sprintf("snapshot layer %d", len(snapshot.Layers))
+	r.add(name+": size", float64(storedBytes)/1e6, "MB")
+	r.add(name+": time to write", time.Since(start).Seconds(), "s")
 }
 
 // WriteText prints one figure per line.
