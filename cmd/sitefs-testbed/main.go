@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 		newScaleImportCommand(),
 		newScaleCommandsCommand(),
 		newScaleTreeCommand(),
+		newScaleBulkCommand(),
 		newPopulateCommand(),
 	)
 	return root

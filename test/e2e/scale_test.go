@@ -19,6 +19,7 @@ func TestScaleCommandsAtSmallSizes(t *testing.T) {
 		"scale-catchup --sites 2 --files 1000 --changes 60":                                     "trimmed feed: rate at the slowest site",
 		"scale-commands --files 1100 --no-delay":                                                "verify --read-content: time",
 		"scale-import --objects 50":                                                             "second import: rate",
+		"scale-bulk --files 20 --collision":                                                     "shown at another site",
 		"scale-tree --files 240":                                                                "delete: saves read inside the tree at every site",
 	} {
 		t.Run(strings.Fields(arguments)[0], func(t *testing.T) {
