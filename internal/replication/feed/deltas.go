@@ -86,10 +86,16 @@ func (c *Client) expectPushedDelta(encoded []byte) (release func()) {
 	return func() {}
 }
 
-// decodePushedDelta returns nil if the base is not cached. The version is then fetched.
+// decodePushedDelta returns nil if the base is not cached or the delta is corrupt. The version is then fetched.
 func (c *Client) decodePushedDelta(ctx context.Context, encoded putDelta) (object []byte) {
-	if base, err := encoded.decodeBase(); err == nil && c.config.ReadCached != nil {
-		object, _ = delta.Decode(encoded.data, c.config.ReadCached(ctx, base))
+	base, err := encoded.decodeBase()
+	if err == nil && c.config.ReadCached != nil {
+		if cached := c.config.ReadCached(ctx, base); cached != nil {
+			object, err = delta.Decode(encoded.data, cached)
+		}
+	}
+	if err != nil {
+		c.logger.Warn("pushed content was not cached", "error", err)
 	}
 	return object
 }

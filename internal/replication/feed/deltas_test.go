@@ -50,3 +50,21 @@ func TestSmallFileIsSentAsADifferenceFromAnotherFile(t *testing.T) {
 		}
 	}
 }
+
+func TestEditThatEmbedsAPutIsNotReturnedByTheSequencer(t *testing.T) {
+	original := make([]byte, sentFileBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(original)
+	runCluster(t, func(c *cluster) {
+		s, _ := c.addMeteredSite(func(config *ClientConfig) {
+			config.ReadCached = func(context.Context, *record.Content) []byte { return original }
+		})
+		c.check(s.CommitEntry(c.ctx, s.newEditPut("plan.dwg", original)))
+		put, backup := s.newEditPut("plan.dwg", slices.Concat([]byte("edit"), original)), s.newEditPut("plan.bak", original)
+		var err error
+		put.Object, err = EmbedPuts(put.Object, []EmbeddedPut{{EntryPut: backup}})
+		c.check(err)
+		_, err = s.CommitChain(c.ctx, put, backup)
+		c.check(err)
+		require.Zero(c, c.sequencers[0].counters.failedCommits.Load())
+	})
+}

@@ -24,14 +24,7 @@ func HasInlineContent(header *record.EntryHeader) bool {
 // delta has no Zstandard frame.
 func EncodeCopy(object []byte) []byte {
 	header, payload, err := record.DecodeEntryObject(object)
-	if err != nil || !HasInlineContent(header) {
-		return nil
-	}
-	var contentEnd int64
-	for _, chunk := range header.Manifests[0].Chunks {
-		contentEnd = max(contentEnd, chunk.Offset+chunk.StoredSize)
-	}
-	if contentEnd != int64(len(payload)) {
+	if err != nil || !HasInlineContent(header) || !isOnlyContent(header, payload) {
 		return nil
 	}
 	sum := sha256.Sum256(object)

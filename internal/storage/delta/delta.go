@@ -38,10 +38,10 @@ func IsApplicable(header *record.EntryHeader) bool {
 	return payloadBytes >= MinPayloadBytes
 }
 
-// Encode returns the delta of object, or nil unless that is less than half as large.
+// Encode returns the delta of object, or nil unless that is less than half as large and the payload has only the content.
 func Encode(object, base []byte) []byte {
 	header, payload, err := record.DecodeEntryObject(object)
-	if err != nil || !IsApplicable(header) {
+	if err != nil || !IsApplicable(header) || !isOnlyContent(header, payload) {
 		return nil
 	}
 	content, manifest := payload, header.Manifests[0]
@@ -56,6 +56,16 @@ func Encode(object, base []byte) []byte {
 		return encoded
 	}
 	return nil
+}
+
+// isOnlyContent reports whether payload ends with the inline content of header, since that is all that Decode restores.
+// The first put of a group has the entry objects of the others after it.
+func isOnlyContent(header *record.EntryHeader, payload []byte) bool {
+	var contentEnd int64
+	for _, chunk := range header.Manifests[0].Chunks {
+		contentEnd = max(contentEnd, chunk.Offset+chunk.StoredSize)
+	}
+	return contentEnd == int64(len(payload))
 }
 
 func haveCommonSample(content, base []byte) bool {

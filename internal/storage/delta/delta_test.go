@@ -77,6 +77,18 @@ func TestUnrelatedContentHasNoDelta(t *testing.T) {
 	require.Nil(t, Encode(encodeObject(generateBytes(2, 100_000), base), base))
 }
 
+// The first put of a group has the entry objects of the others after its content (feed.EmbedPuts).
+func TestObjectWithEmbeddedPutHasNoDelta(t *testing.T) {
+	for name, generate := range map[string]func(int) ([]byte, []byte){"text": generateText, "insertion": generateInsertion} {
+		base, edited := generate(100 << 10)
+		object := encodeObject(edited, base)
+		require.NotNil(t, Encode(object, base), name)
+		object = append(object, encodeObject(base, nil)...)
+		require.Nil(t, Encode(object, base), name)
+		require.Nil(t, EncodeCopy(object), name)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	base, edited := generateInsertion(MinPayloadBytes)
 	f.Add(Encode(encodeObject(edited, base), base))
