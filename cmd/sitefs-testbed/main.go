@@ -32,7 +32,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newUpCommand(),
 		newFaultCommand(),
-		newLoadCommand(), newLoadWorkerCommand(),
+		newLoadCommand(), newLoadWorkerCommand(), newLargeSaveCommand(),
 		newStagesCommand(),
 		newCheckCommand(),
 		newDesktopCommand(),

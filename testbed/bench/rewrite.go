@@ -117,11 +117,5 @@ func (t *trial) measureInsertion(ctx context.Context, clients []*smbclient.Clien
 
 // waitForIdleLinks waits, for at most a minute, for a second with under 256 KiB of traffic.
 func (t *trial) waitForIdleLinks(ctx context.Context) {
-	for range 60 {
-		meter := workload.StartUsageMeter(ctx, t.Description)
-		workload.Sleep(ctx, time.Second)
-		if total := meter.Finish(ctx).SumLinks(); total.SentBytes+total.ReceivedBytes < 256<<10 {
-			return
-		}
-	}
+	workload.WaitForIdleLinks(ctx, t.Description, 256<<10, time.Minute)
 }

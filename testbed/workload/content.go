@@ -69,6 +69,12 @@ func newKeyStream(header []byte) cipher.Stream {
 	return cipher.NewCTR(block, make([]byte, aes.BlockSize))
 }
 
+// ReadVersionID returns the ID in the header of a content, and reads nothing else.
+func ReadVersionID(content io.ReaderAt) (id uint64, err error) {
+	err = binary.Read(io.NewSectionReader(content, 0, contentHeaderBytes), binary.LittleEndian, &id)
+	return id, err
+}
+
 // IdentifyContent checks every byte of content and returns its version.
 func IdentifyContent(content []byte) (Version, error) {
 	return identifyStream(bytes.NewReader(content))

@@ -29,8 +29,8 @@ func newLANLimiter(ctx context.Context, bytesPerSecond int64) lanLimiter {
 
 func (l lanLimiter) waitForBytes(byteCount int) error { return l.limiter.WaitN(l.ctx, byteCount) }
 
-// computeLANTime returns 0 if bytesPerSecond is 0.
-func computeLANTime(sizeBytes, bytesPerSecond int64) time.Duration {
+// ComputeLANTime returns the duration of a transfer, or 0 if bytesPerSecond is 0.
+func ComputeLANTime(sizeBytes, bytesPerSecond int64) time.Duration {
 	if bytesPerSecond == 0 {
 		return 0
 	}
@@ -59,6 +59,11 @@ func (w pacedWriter) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	return w.output.Write(data)
+}
+
+// IdentifyPacedStream reads input to its end at up to bytesPerSecond, unless that is 0, checks every byte and returns its version.
+func IdentifyPacedStream(ctx context.Context, input io.Reader, bytesPerSecond int64) (Version, error) {
+	return identifyStream(&pacedReader{input: input, lan: newLANLimiter(ctx, bytesPerSecond)})
 }
 
 // pacedReader delays each response until it has crossed the LAN, and notes when the first one began.

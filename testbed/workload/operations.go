@@ -27,9 +27,9 @@ func writeVersion(ctx context.Context, client *smbclient.Client, filePath string
 	return WriteStream(ctx, client, filePath, style, version)
 }
 
-// WriteStream saves what content writes. Its output is the open *smb2.File.
+// WriteStream is SaveStream through client.
 func WriteStream(ctx context.Context, client *smbclient.Client, filePath string, style SaveStyle, content io.WriterTo) error {
-	return client.Run(ctx, OperationTimeout, func(share *smb2.Share) error { return saveContent(share, filePath, style, content) })
+	return client.Run(ctx, OperationTimeout, func(share *smb2.Share) error { return SaveStream(share, filePath, style, content) })
 }
 
 // Read opens filePath, reads all of it and closes it.

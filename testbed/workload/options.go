@@ -99,12 +99,25 @@ func (o Options) drawSite(siteIndexes []int) int {
 	return drawn
 }
 
+// Range is an option's value and its limits.
+type Range struct {
+	Name                    string
+	Value, Minimum, Maximum float64
+}
+
+// CheckRanges returns an error for the first value that is outside its limits.
+func CheckRanges(ranges []Range) error {
+	for _, field := range ranges {
+		if isInRange := field.Value >= field.Minimum && field.Value <= field.Maximum; !isInRange {
+			return fmt.Errorf("%s is %v, expected %v to %v", field.Name, field.Value, field.Minimum, field.Maximum)
+		}
+	}
+	return nil
+}
+
 // Validate checks the ranges of all fields.
 func (o Options) Validate() error {
-	for _, field := range []struct {
-		name                    string
-		value, minimum, maximum float64
-	}{
+	if err := CheckRanges([]Range{
 		{"duration in seconds", o.Duration.Seconds(), 0.001, 7 * 24 * 3600},
 		{"saves per second", o.SavesPerSecond, 0.001, 100_000},
 		{"reads per save", o.ReadsPerSave, 0, 1000},
@@ -118,10 +131,8 @@ func (o Options) Validate() error {
 		{"maximum size of one file's reads in bytes", float64(o.MaxReadingBytes), 0, 1 << 60},
 		{"client rate in bytes per second", float64(o.ClientBytesPerSecond), 0, 1 << 40},
 		{"new file fraction", o.NewFileFraction, 0, 1},
-	} {
-		if isInRange := field.value >= field.minimum && field.value <= field.maximum; !isInRange {
-			return fmt.Errorf("%s is %v, expected %v to %v", field.name, field.value, field.minimum, field.maximum)
-		}
+	}); err != nil {
+		return err
 	}
 	if o.Bulk != "" && !slices.Contains(bulkKinds, o.Bulk) {
 		return fmt.Errorf("bulk traffic is %q, expected one of %v", o.Bulk, bulkKinds)

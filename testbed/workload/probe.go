@@ -31,14 +31,20 @@ type Transfer struct {
 	ChangedBytes int64
 	// WriteTime and ReadTime are what the whole file needs on the LAN of each site.
 	WriteTime, ReadTime time.Duration
+	// IsCold means that the destination is not pushed the content, and can request it only once it is stored.
+	IsCold bool
 }
 
 // ComputeFloor returns the minimum from the acknowledgement to the end of the read. The changed bytes may cross the links
 // during the write. The read begins once they are stored, and ends no sooner than they have arrived.
 func (t Transfer) ComputeFloor(description cluster.Description) time.Duration {
 	source, destination := description.Sites[t.SourceIndex].LinkConfig().GetUplink(), description.Sites[t.DestinationIndex].LinkConfig()
-	latency := time.Duration(description.StoreLatencyMilliseconds*float64(time.Millisecond)) + source.RoundTrip/2 + destination.RoundTrip/2
+	storeLatency := time.Duration(description.StoreLatencyMilliseconds * float64(time.Millisecond))
+	latency := storeLatency + source.RoundTrip/2 + destination.RoundTrip/2
 	uploadTime := max(0, source.ComputeTransmitTime(t.ChangedBytes)-t.WriteTime)
+	if t.IsCold {
+		return latency + uploadTime + destination.RoundTrip + storeLatency + max(t.ReadTime, destination.ComputeTransmitTime(t.ChangedBytes))
+	}
 	return latency + max(uploadTime+t.ReadTime, destination.ComputeTransmitTime(t.ChangedBytes)-t.WriteTime)
 }
 
@@ -62,8 +68,8 @@ func (r *run) probeSave(ctx context.Context, saved save, siteIndex int, isWarm b
 		Sleep(ctx, time.Until(saved.startedAt.Add(propagation)))
 	}
 	request.BytesPerSecond = r.options.ClientBytesPerSecond
-	lanTime := computeLANTime(saved.version.SizeBytes, request.BytesPerSecond)
-	floor := Transfer{saved.siteIndex, siteIndex, saved.changedBytes, lanTime, lanTime}.ComputeFloor(r.description)
+	lanTime := ComputeLANTime(saved.version.SizeBytes, request.BytesPerSecond)
+	floor := Transfer{SourceIndex: saved.siteIndex, DestinationIndex: siteIndex, ChangedBytes: saved.changedBytes, WriteTime: lanTime, ReadTime: lanTime}.ComputeFloor(r.description)
 	var poll Result
 	for isViolationRecorded := false; ; {
 		request.Elapsed = time.Since(saved.acknowledgedAt)

@@ -59,10 +59,11 @@ func ReplaceExtension(filePath, extension string) string {
 // SaveFile saves content under filePath, which need not exist. When it returns
 // nil, the server has acknowledged every step.
 func SaveFile(share *smb2.Share, filePath string, style SaveStyle, content []byte) error {
-	return saveContent(share, filePath, style, bytes.NewReader(content))
+	return SaveStream(share, filePath, style, bytes.NewReader(content))
 }
 
-func saveContent(share *smb2.Share, filePath string, style SaveStyle, content io.WriterTo) error {
+// SaveStream is SaveFile for what content writes. Its output is the open *smb2.File.
+func SaveStream(share *smb2.Share, filePath string, style SaveStyle, content io.WriterTo) error {
 	if style == StyleInPlace {
 		return writeFile(share, filePath, content)
 	}

@@ -131,6 +131,17 @@ func (m *UsageMeter) Finish(ctx context.Context) Usage {
 	return usage
 }
 
+// WaitForIdleLinks returns once all links together carry less than maxBytes in a second, or after timeout.
+func WaitForIdleLinks(ctx context.Context, description cluster.Description, maxBytes int64, timeout time.Duration) {
+	for start := time.Now(); time.Since(start) < timeout; {
+		meter := StartUsageMeter(ctx, description)
+		Sleep(ctx, time.Second)
+		if total := meter.Finish(ctx).SumLinks(); total.SentBytes+total.ReceivedBytes < maxBytes {
+			return
+		}
+	}
+}
+
 func fetchStoreCounts(ctx context.Context, address string) map[string]int64 {
 	var response store.Counts
 	if cluster.FetchJSON(ctx, "http://"+address+"/_testbed/counts", &response) != nil {
