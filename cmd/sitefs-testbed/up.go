@@ -133,8 +133,8 @@ func newFaultCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fault --dir DIRECTORY ACTION NAME",
 		Short: "Inject a fault into a running cluster, or end one",
-		Long: `NAME is a site (site01...), a member of a pair (site01a...), store1 to store3, store-leader, sequencer1, sequencer2 or
-active-sequencer. ACTION is one of:
+		Long: `NAME is a site (site01...), a member of a pair (site01a...), store1 to store3, store-leader, sequencer1, sequencer2,
+active-sequencer or a relay (relay1...). ACTION is one of:
 
   kill, start      SIGKILL; start returns when the node answers
   kill-and-lose-handles
@@ -151,6 +151,9 @@ These degrade a part without stopping it:
   slow-store, throttle-store, restore-store  for NAME store: add 2 s to each request, or answer 80% with 503
   slow-disk, restore-disk                    add 200 ms to each sync; needs strace
   flap-link, heal                            partition the node for 2 s in every 3
+  pause-periodically[=400ms], resume         pause the process for that long at a time, 80% of the time
+  slow-link[=50], restore-link               limit each direction to that many Mbit/s: between a relay or sequencer
+                                             of the wan profile and all sites, or between the members of a pair
 
 A paired site's name selects both members. Its partition leaves them joined. With pairs:
 

@@ -291,6 +291,9 @@ func (c *Cluster) Stop() {
 		if p.failover != nil {
 			p.failover.Close()
 		}
+		if p.link != nil {
+			p.link.Close()
+		}
 	}
 	for _, siteLink := range c.siteLinks {
 		if siteLink != nil {

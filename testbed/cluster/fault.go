@@ -86,7 +86,15 @@ func (c *Cluster) applyNodeFault(ctx context.Context, action Action, n *node) er
 		return fmt.Errorf("%s of %s is not possible from this host, which acts only on its own processes and site links", action, n.name)
 	}
 	n.logger.Debug("fault", "action", action)
+	switch name, value, _ := strings.Cut(string(action), "="); Action(name) {
+	case SlowLink:
+		return c.slowLink(n, value)
+	case PausePeriodically:
+		return n.pausePeriodically(value)
+	}
 	switch action {
+	case RestoreLink:
+		n.slowLink.end()
 	case Kill:
 		n.kill()
 	case KillAndLoseHandles:
@@ -97,6 +105,7 @@ func (c *Cluster) applyNodeFault(ctx context.Context, action Action, n *node) er
 	case Start:
 		return n.start(ctx)
 	case Pause, Resume:
+		n.periodicPause.end()
 		return n.setPaused(action == Pause)
 	case SlowDisk:
 		return n.slowDisk.replace(func() (func(), error) { return n.startSyncDelay(ctx) })
@@ -121,7 +130,7 @@ func (c *Cluster) applyNodeFault(ctx context.Context, action Action, n *node) er
 		apply := packetLinkActions[action]
 		if apply == nil {
 			return fmt.Errorf("action is %q, expected kill, kill-and-lose-handles, stop, start, pause, resume, partition, heal, split, rejoin, snapshot-disk, old-disk, empty-disk, "+
-				"slow-store, throttle-store, restore-store, slow-disk, restore-disk, flap-link or one of %v",
+				"slow-store, throttle-store, restore-store, slow-disk, restore-disk, slow-link, restore-link, pause-periodically, flap-link or one of %v",
 				action, slices.Sorted(maps.Keys(packetLinkActions)))
 		}
 		packetLink, ok := n.siteLink.(*link.PacketLink)

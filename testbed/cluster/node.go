@@ -46,7 +46,7 @@ type node struct {
 	// isSplit cuts a member off from the other member of its pair.
 	isSplit atomic.Bool
 
-	slowDisk, flappingLink ongoingFault
+	slowDisk, flappingLink, slowLink, periodicPause ongoingFault
 
 	// mu serializes the changes of process.
 	mu sync.Mutex
@@ -141,6 +141,8 @@ func (n *node) endProcess(end func(*Process)) {
 func (n *node) shutDown() {
 	n.slowDisk.end()
 	n.flappingLink.end()
+	n.slowLink.end()
+	n.periodicPause.end()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.isShutDown = true

@@ -18,7 +18,8 @@ type pairedSite struct {
 	// failover listens on the site's SMB address.
 	failover   *link.Failover
 	shareProbe func(context.Context) error
-	// paths join the members, without delay.
+	// The paths of link join the members, without delay.
+	link  *link.Link
 	paths []link.Path
 }
 
@@ -26,6 +27,9 @@ type pairedSite struct {
 func (c *Cluster) addPair(site *Site, siteLink link.Carrier) (err error) {
 	p := &pairedSite{}
 	c.pairs[site.Name] = p
+	if p.link, err = link.New(link.Config{}); err != nil {
+		return err
+	}
 	names := []string{site.Name + "a", site.Name + "b"}
 	var listenAddresses []string
 	for _, name := range names {
@@ -33,7 +37,7 @@ func (c *Cluster) addPair(site *Site, siteLink link.Carrier) (err error) {
 		if err != nil {
 			return err
 		}
-		path, err := c.localLink.AddPath(address, false)
+		path, err := p.link.AddPath(address, false)
 		if err != nil {
 			return err
 		}

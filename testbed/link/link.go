@@ -137,6 +137,15 @@ func (l *Link) SetPartitioned(partitioned bool) {
 	}
 }
 
+// SetRate replaces Config.BitsPerSecond.
+func (l *Link) SetRate(bitsPerSecond int64) {
+	for _, direction := range []*shaper{l.uplink, l.downlink} {
+		direction.mu.Lock()
+		direction.config.BitsPerSecond = bitsPerSecond
+		direction.mu.Unlock()
+	}
+}
+
 // Counters returns the totals since New.
 func (l *Link) Counters() Counters {
 	return Counters{SentBytes: l.uplink.deliveredBytes.Load(), ReceivedBytes: l.downlink.deliveredBytes.Load()}

@@ -38,6 +38,7 @@ type packetRoute struct {
 	address       netip.AddrPort
 	isInbound     bool
 	isPartitioned atomic.Bool
+	limit         atomic.Pointer[pathLimit]
 }
 
 func (r *packetRoute) Address() string                   { return r.address.String() }
@@ -103,24 +104,37 @@ func getAlias(prefix [4]byte, routeIndex int) netip.Addr {
 }
 
 func (l *PacketLink) forwardPacket(packet []byte) {
-	if pipe := l.selectPipe(packet); pipe != nil {
-		reflectPacket(packet)
+	route, isToTarget := l.selectRoute(packet)
+	if route == nil {
+		return
+	}
+	reflectPacket(packet)
+	pipe := l.uplink
+	if isToTarget == route.isInbound {
+		pipe = l.downlink
+	}
+	switch limit := route.limit.Load(); {
+	case limit == nil:
 		pipe.Send(packet)
+	case isToTarget:
+		limit.toTarget.sendTo(pipe, packet)
+	default:
+		limit.toClient.sendTo(pipe, packet)
 	}
 }
 
-// selectPipe returns the direction of packet, or nil if it is dropped.
-func (l *PacketLink) selectPipe(packet []byte) *Pipe {
+// selectRoute returns the route and the direction of packet, or nil if it is dropped.
+func (l *PacketLink) selectRoute(packet []byte) (route *packetRoute, isToTarget bool) {
 	const versionAndLength, fragmentMask = 0x45, 0x3fff
 	if len(packet) < ipHeaderBytes+8 || packet[0] != versionAndLength || binary.BigEndian.Uint16(packet[6:])&fragmentMask != 0 {
-		return nil
+		return nil, false
 	}
 	key := flowKey{packet[9], binary.BigEndian.Uint16(packet[ipHeaderBytes:]), binary.BigEndian.Uint16(packet[ipHeaderBytes+2:])}
 	if isCarried := key.protocol == protocolTCP || key.protocol == protocolUDP && !l.isUDPBlocked.Load(); !isCarried {
-		return nil
+		return nil, false
 	}
 	routeIndex := int((packet[19] - 1) / 2)
-	isToTarget := packet[19]%2 == 1
+	isToTarget = packet[19]%2 == 1
 	if !isToTarget {
 		key.clientPort, key.targetPort = key.targetPort, key.clientPort
 	}
@@ -134,13 +148,10 @@ func (l *PacketLink) selectPipe(packet []byte) *Pipe {
 	if len(packet) > maxKeepAliveBytes {
 		flow.trafficTime = time.Now()
 	}
-	switch {
-	case routeIndex >= len(l.routes), l.routes[routeIndex].isPartitioned.Load(), flow.isDropped:
-		return nil
-	case isToTarget == l.routes[routeIndex].isInbound:
-		return l.downlink
+	if routeIndex >= len(l.routes) || l.routes[routeIndex].isPartitioned.Load() || flow.isDropped {
+		return nil, false
 	}
-	return l.uplink
+	return l.routes[routeIndex], isToTarget
 }
 
 // reflectPacket rewrites a packet to an alias as one from the opposite alias to 127.0.0.1.

@@ -23,6 +23,8 @@ type Pipe struct {
 type delayedPacket struct {
 	data       []byte
 	deliveryAt time.Time
+	// next, if set, receives the packet instead of the deliver function.
+	next *Pipe
 }
 
 // NewPipe returns a pipe that calls deliver, from one goroutine, with the packets that have arrived.
@@ -34,14 +36,24 @@ func NewPipe(config Config, deliver func(packets [][]byte)) (*Pipe, error) {
 	p := &Pipe{bottleneck: Bottleneck{Config: config, Random: rand.New(rand.NewPCG(rand.Uint64(), 0))}, timer: timer}
 	go func() {
 		for timer.wait() {
-			deliver(p.takeDuePackets())
+			var arrived [][]byte
+			for _, packet := range p.takeDuePackets() {
+				if packet.next != nil {
+					packet.next.Send(packet.data)
+				} else {
+					arrived = append(arrived, packet.data)
+				}
+			}
+			deliver(arrived)
 		}
 	}()
 	return p, nil
 }
 
 // Send queues a copy of packet, or drops it.
-func (p *Pipe) Send(packet []byte) {
+func (p *Pipe) Send(packet []byte) { p.sendTo(nil, packet) }
+
+func (p *Pipe) sendTo(next *Pipe, packet []byte) {
 	p.offeredBytes.Add(int64(len(packet)))
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -50,13 +62,13 @@ func (p *Pipe) Send(packet []byte) {
 	if !isDelivered {
 		return
 	}
-	p.inFlight = append(p.inFlight, delayedPacket{slices.Clone(packet), deliveryAt})
+	p.inFlight = append(p.inFlight, delayedPacket{slices.Clone(packet), deliveryAt, next})
 	if len(p.inFlight) == 1 {
 		p.timer.reset(max(deliveryAt.Sub(now), 1))
 	}
 }
 
-func (p *Pipe) takeDuePackets() [][]byte {
+func (p *Pipe) takeDuePackets() []delayedPacket {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -66,10 +78,7 @@ func (p *Pipe) takeDuePackets() [][]byte {
 	} else {
 		p.timer.reset(max(p.inFlight[dueCount].deliveryAt.Sub(now), bulkWakeInterval))
 	}
-	due := make([][]byte, dueCount)
-	for index := range due {
-		due[index] = p.inFlight[index].data
-	}
+	due := p.inFlight[:dueCount]
 	p.inFlight = p.inFlight[dueCount:]
 	return due
 }
