@@ -47,10 +47,11 @@ func completesContestedSave(queue []*record.Change, change *record.Change) bool 
 	return change.GetFile().IsContested && index > 0 && queue[index-1].GetFile().CannotBeHead && !isDeleteOrRename(queue, change)
 }
 
-// hasConflict reports whether the pending changes of key, or of the file whose backups it holds, are in a conflict.
+// hasConflict reports whether the pending changes of key, or of the file whose backups it holds, are in a conflict. It
+// reads only the first maxSavesPerPut changes of a queue, since the plan of each of their successors calls it.
 func hasConflict(r *replica.Reconciliation, key namespace.Key) bool {
 	isInConflict := func(queue []*record.Change) bool {
-		return len(queue) > 0 && (r.HasRace(queue) || slices.ContainsFunc(queue, func(change *record.Change) bool {
+		return len(queue) > 0 && (r.HasRace(queue) || slices.ContainsFunc(queue[:min(len(queue), maxSavesPerPut)], func(change *record.Change) bool {
 			return change.GetFile().RebaseCount > 0 || change.GetFile().FollowsConflictCopy
 		}))
 	}

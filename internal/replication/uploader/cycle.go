@@ -132,7 +132,8 @@ func (u *upload) listBlockers(r *replica.Reconciliation, change *record.Change) 
 	return slices.Concat(neighbours, listAttempted(r.GetQueue(key)), listBlockingPrerequisites(r, change))
 }
 
-// listAwaited returns the changes that change directly waits for. Elements may be nil.
+// listAwaited returns the changes that change directly waits for. Elements may be nil. Of its client's uncontested changes it
+// returns only the direct predecessor, through which a search reaches the others. Listing them all would make a search quadratic.
 func (u *upload) listAwaited(r *replica.Reconciliation, change *record.Change) (awaited []*record.Change) {
 	file := change.GetFile()
 	awaited = u.listBlockers(r, change)
@@ -154,7 +155,11 @@ func (u *upload) listAwaited(r *replica.Reconciliation, change *record.Change) (
 		awaited = append(awaited, earlier)
 		return false
 	})
-	return append(awaited, u.listUnstoredPredecessors(r, []*record.Change{change})...)
+	changes := []*record.Change{change}
+	if entry, _ := r.GetEntry(replica.GetKey(file)); storesOnlyHistory(changes, entry) { // Its plan reports an error.
+		return awaited
+	}
+	return append(awaited, u.findAwaitedContestedSave(r, changes, change, change.Id))
 }
 
 // breakOrderCycle takes prerequisites, and what they require, out of their clients' order if that makes them wait

@@ -31,6 +31,11 @@ func (u *upload) holdForLateGroup(r *replica.Reconciliation, changes []*record.C
 	if lateCount <= inOrderCount {
 		return false, nil
 	}
+	if !u.config.Feed.IsCurrent() { // No put can succeed, and each new save would search the whole backlog again.
+		u.scheduler.clearBlocked(changes[0])
+		u.scheduler.wakeAfter(u.task.job, temporaryPollInterval)
+		return true, nil
+	}
 	members, err := u.collectGroup(r, nil, changes[lateCount-1])
 	if members == nil || exceedsEmbeddedBytes(members) {
 		return false, err

@@ -115,20 +115,33 @@ func (u *upload) awaitUnstoredPredecessors(r *replica.Reconciliation, changes []
 // mayAwaitChangeFrom reports whether the put of change may have a direct or indirect prerequisite with an ID of at
 // least firstID, which therefore must not wait for it. The source of a rename whose destination lost a race does.
 func (u *upload) mayAwaitChangeFrom(r *replica.Reconciliation, change *record.Change, firstID uint64) bool {
-	lastID, isCached := u.lastPrerequisiteIDs[change]
-	if !isCached {
-		lastID = findLastPrerequisiteID(r, change)
-		if u.lastPrerequisiteIDs == nil {
-			u.lastPrerequisiteIDs = map[*record.Change]uint64{}
-		}
-		u.lastPrerequisiteIDs[change] = lastID
+	if lastID, isCached := u.lastPrerequisiteIDs[change]; isCached {
+		return lastID >= firstID
 	}
-	return lastID >= firstID
+	if u.lastPrerequisiteIDs == nil {
+		u.lastPrerequisiteIDs = map[*record.Change]uint64{}
+	}
+	uncached := []*record.Change{change}
+	if len(u.lastPrerequisiteIDs) >= bulkNameCount {
+		// The plan may ask for every change of a chain, newest first. Oldest first, each result follows from the one before.
+		r.VisitPredecessors(change, func(earlier *record.Change) bool {
+			_, isCached := u.lastPrerequisiteIDs[earlier]
+			if !isCached {
+				uncached = append(uncached, earlier)
+			}
+			return !isCached
+		})
+	}
+	for _, other := range slices.Backward(uncached) {
+		u.lastPrerequisiteIDs[other] = findLastPrerequisiteID(r, other, u.lastPrerequisiteIDs)
+	}
+	return u.lastPrerequisiteIDs[change] >= firstID
 }
 
 // findLastPrerequisiteID returns the highest ID among the prerequisites of the changes that listRequired leads to from
-// start, or 0. A superseded one counts as later than any change. It visits each prefix of a queue once.
-func findLastPrerequisiteID(r *replica.Reconciliation, start *record.Change) (lastID uint64) {
+// start, or 0. A superseded one counts as later than any change. It visits each prefix of a queue once, and does not
+// search beyond a change that has its result in knownIDs.
+func findLastPrerequisiteID(r *replica.Reconciliation, start *record.Change, knownIDs map[*record.Change]uint64) (lastID uint64) {
 	visitedCounts, isVisited := map[namespace.Key]int{}, map[*record.Change]bool{}
 	stack := []*record.Change{start}
 	visit := func(changes ...*record.Change) {
@@ -153,6 +166,10 @@ func findLastPrerequisiteID(r *replica.Reconciliation, start *record.Change) (la
 	for len(stack) > 0 && lastID != math.MaxUint64 {
 		change := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
+		if knownID, isKnown := knownIDs[change]; isKnown {
+			lastID = max(lastID, knownID)
+			continue
+		}
 		index := -1
 		if file := change.GetFile(); file != nil {
 			key := replica.GetKey(file)

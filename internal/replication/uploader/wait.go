@@ -71,11 +71,20 @@ func (s *scheduler) wakeAfterName(waiter successor, blocker *record.Change) {
 }
 
 // wakeSuccessors needs s.mu.
-func (s *scheduler) wakeSuccessors(key namespace.Key) {
-	for _, waiter := range s.successors[key] {
-		s.schedule(waiter.job, urgencyNone)
+func (s *scheduler) wakeSuccessors(key namespace.Key) { s.wakeSuccessorsFrom(key, 0) }
+
+// wakeSuccessorsFrom is wakeSuccessors for those that wait for a change from firstID on. Thousands can wait for a log that
+// is rewritten after each file, and its next save releases none of them.
+func (s *scheduler) wakeSuccessorsFrom(key namespace.Key, firstID uint64) {
+	s.successors[key] = slices.DeleteFunc(s.successors[key], func(waiter successor) bool {
+		if waiter.blockerID >= firstID {
+			s.schedule(waiter.job, urgencyNone)
+		}
+		return waiter.blockerID >= firstID
+	})
+	if len(s.successors[key]) == 0 {
+		delete(s.successors, key)
 	}
-	delete(s.successors, key)
 }
 
 // hasSuccessors reports whether holding the changes of key would delay a save.
@@ -264,7 +273,11 @@ func (s *scheduler) OnChangeAdded(change *record.Change) {
 	} else if len(s.dependents[change.Id]) > 0 || !isNewTemporary(change) || !s.deferFirstPlan(added) {
 		s.schedule(added, urgencyNone)
 	}
-	s.wakeSuccessors(added.key)
+	if file != nil && isSave(change) && !isTransient(file.Version.Name) && len(s.successors[added.key]) > maxGroupNames {
+		s.wakeSuccessorsFrom(added.key, change.Id) // OnChangeRemoved has woken the others if change is no new one.
+	} else {
+		s.wakeSuccessors(added.key)
+	}
 	if file.GetIsSuperseded() { // See awaitsSuperseded.
 		for _, dependent := range s.dependents[change.Id] {
 			s.wakeSuccessors(dependent.key)
