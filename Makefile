@@ -3,13 +3,17 @@ VERSION ?= $(shell packaging/version)
 RELEASES = f44568d 3c69b17 df04987 5c88988
 export CGO_ENABLED = 0
 
-.PHONY: build package test test-interop test-mutations test-regression lint generate demo clean
+.PHONY: build package test test-full test-interop test-mutations test-regression lint generate demo clean
 
 build:
 	go build -trimpath -ldflags "-X main.version=$(VERSION)" -o bin/ ./cmd/...
 
 test:
-	go test -timeout 30m ./...
+	go test -short -timeout 20m ./cmd/... ./internal/... ./testbed/... ./test/architecture ./test/audit
+	go test -short -timeout 20m -run '^TestScenarios$$' ./test/scenarios
+
+test-full:
+	go test -timeout 60m ./...
 
 test-interop:
 	go test -tags interop -count 1 -p 1 -timeout 40m $$(go list -tags interop ./test/interop/... | grep -v /mutation) ./test/audit

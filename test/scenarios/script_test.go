@@ -34,9 +34,13 @@ func runScenarios(t *testing.T, pattern string, start func(t *testing.T, hasSequ
 	if err != nil || len(fileNames) == 0 {
 		t.Fatalf("found %d scripts: %v", len(fileNames), err)
 	}
+	modes := []string{"sequencer", "bucket-only"}
+	if testing.Short() {
+		modes = modes[:1]
+	}
 	for _, fileName := range fileNames {
 		for _, s := range readScenarios(t, fileName) {
-			for _, mode := range []string{"sequencer", "bucket-only"} {
+			for _, mode := range modes {
 				t.Run(strings.TrimSuffix(filepath.Base(fileName), ".txt")+"/"+s.title+"/"+mode, func(t *testing.T) {
 					t.Parallel()
 					synctest.Test(t, func(t *testing.T) {

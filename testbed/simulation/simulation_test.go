@@ -9,7 +9,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("TestFewSeedsOfEachModeKeepThePromises runs instead")
+	}
+}
+
+func TestFewSeedsOfEachModeKeepThePromises(t *testing.T) {
+	for _, options := range []Options{{Seed: 1}, {Seed: 1, HasPairs: true}, {Seed: 1, HasSMBClients: true}, {Seed: 1, HasExtendedWorkload: true}} {
+		var total Result
+		RunSeeds(t.Context(), options, 8, runtime.GOMAXPROCS(0), func(result Result, err error) {
+			assert.NoError(t, err, "%+v", options)
+			total.Add(result)
+		})
+		require.Positive(t, total.SaveCount, "%+v", options)
+	}
+}
+
 func TestSeedsKeepThePromises(t *testing.T) {
+	skipIfShort(t)
 	var total Result
 	RunSeeds(t.Context(), Options{Seed: 1}, 400, runtime.GOMAXPROCS(0), func(result Result, err error) {
 		assert.NoError(t, err)
@@ -30,6 +48,7 @@ func TestSeedsKeepThePromises(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	skipIfShort(t)
 	for seed := range uint64(26) {
 		hasPairs, hasSMBClients := seed%5 == 0, seed >= 20
 		var first, second strings.Builder
@@ -43,6 +62,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 }
 
 func TestSMBClientsKeepThePromises(t *testing.T) {
+	skipIfShort(t)
 	var total Result
 	for hasPairs, seedCount := range map[bool]uint64{false: 40, true: 10} {
 		RunSeeds(t.Context(), Options{Seed: 1, HasPairs: hasPairs, HasSMBClients: true}, seedCount, runtime.GOMAXPROCS(0), func(result Result, err error) {
@@ -63,6 +83,7 @@ func TestSMBClientsKeepThePromises(t *testing.T) {
 }
 
 func TestPairsKeepThePromises(t *testing.T) {
+	skipIfShort(t)
 	var total Result
 	RunSeeds(t.Context(), Options{Seed: 1, HasPairs: true}, 60, runtime.GOMAXPROCS(0), func(result Result, err error) {
 		assert.NoError(t, err)
@@ -73,6 +94,7 @@ func TestPairsKeepThePromises(t *testing.T) {
 }
 
 func TestExtendedWorkloadKeepsThePromises(t *testing.T) {
+	skipIfShort(t)
 	var total Result
 	for _, hasSMBClients := range []bool{false, true} {
 		RunSeeds(t.Context(), Options{Seed: 1, HasSMBClients: hasSMBClients, HasExtendedWorkload: true}, 20, runtime.GOMAXPROCS(0), func(result Result, err error) {

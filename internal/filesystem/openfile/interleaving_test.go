@@ -10,6 +10,9 @@ import (
 )
 
 func TestEveryInterleaving(t *testing.T) {
+	if testing.Short() {
+		t.Skip("enumerates 3 million cases")
+	}
 	for _, suite := range interleaving.ListSuites() {
 		if suite.Event == interleaving.Tag { // Each stream has its own Stream.
 			continue
