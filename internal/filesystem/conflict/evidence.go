@@ -259,3 +259,8 @@ type Comparer func(Comparison) Origin
 
 // CompareNothing is the Comparer of an operation without content.
 func CompareNothing(Comparison) Origin { return OriginUnknown }
+
+// IsPartialWrite reports whether draft carries the data of its base along.
+func IsPartialWrite(draft *record.Draft) bool {
+	return !draft.IsDataModified || draft.RewrittenBase == nil && KeepsOtherBytes(draft.KeptBytes, namespace.DataSize(draft.Base))
+}

@@ -6,7 +6,11 @@
 // journal/conflict-verdicts.md and journal/one-verdict.md give the effect of each rule.
 package conflict
 
-import "fmt"
+import (
+	"fmt"
+
+	"sitefs/internal/storage/record"
+)
 
 // Verdict relates an operation to the current version, which is the one that it replaces. Verdicts are ordered by how
 // much they keep, and load records store their values.
@@ -324,4 +328,10 @@ func decideDelete(evidence Evidence) Verdict {
 		return max(deleted.Deferred, VerdictAmbiguous)
 	}
 	return deleted.Deferred
+}
+
+// DecideCollision returns the decision on version, which an edit that certainly lacks it replaces.
+func DecideCollision(version *record.Version, mayBeDeliberate bool) Decision {
+	evidence := Evidence{Operation: OperationCollision, Name: ClassifyName(version.Name, version), MayBeDeliberate: mayBeDeliberate}
+	return Decide(evidence, CompareNothing)
 }

@@ -37,3 +37,16 @@ type Client struct {
 	User    string
 	Address string // Host without port.
 }
+
+// IsOwnRemoval reports whether shown is the tombstone of a delete or rename by client in this office.
+func (store *Store) IsOwnRemoval(shown *record.Version, client Client) bool {
+	return shown.GetIsTombstone() && shown.Site == store.site && IsWrittenBy(shown, client)
+}
+
+// IsOwnSave reports whether client wrote the whole of version to the name that it has. loaded, which may be nil,
+// is the client's record there.
+func IsOwnSave(version *record.Version, client Client, loaded *record.LoadRecord) bool {
+	wasMoved := version.ConflictOf != "" || version.MovedFrom != nil && !namespace.IsTemporary(version.MovedFrom.Name)
+	mayHaveBeenMoved := version.DataId != 0 || version.User != client.User // A write of named streams drops MovedFrom.
+	return IsWrittenBy(version, client) && !wasMoved && !mayHaveBeenMoved && loaded.GetUnloadedDataId() != version.SaveId
+}

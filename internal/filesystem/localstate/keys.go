@@ -24,7 +24,7 @@ const (
 	SentTable         = 's' // Zero: big-endian Unix nanoseconds.
 	TimeTable         = 't' // Directory ID: namespace.DirectoryTimes.
 	RunTable          = 'u' // Zero: RunState.
-	ReviewTable       = 'v' // Save ID: SaveReview.
+	RecheckTable      = 'v' // Save ID: SaveReview.
 	DelayedTable      = 'w' // Save ID: SaveReview with is_delayed. It does not count as a pending change.
 	// Package pin reads 'p'.
 

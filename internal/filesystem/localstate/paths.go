@@ -1,8 +1,10 @@
 package localstate
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -134,4 +136,25 @@ func (store *Store) ListDeviceDirectories(view *replica.View, pathHashes []uint6
 		ids = append(ids, directories.GetDirectoryIds()...)
 	}
 	return ids, nil
+}
+
+// MaxReplacementDelay is how soon a renamed directory must get a successor to count as replaced and not as kept.
+const MaxReplacementDelay = time.Hour
+
+// WasTakenFromPath reports whether the last live version of shown was in the directory when that left its path,
+// and the user has deleted it or may be about to. LocalSaveTime is that of its snapshot.
+func (store *Store) WasTakenFromPath(shown replica.Node, localSaveTime int64, vacated *record.VacatedName) bool {
+	// The clock of another site may be ahead, which also raises the times of later changes. A local save has no feed position yet.
+	saveTime := namespace.GetLastLive(shown.Version).SaveTime
+	hadArrived := WasShownAt(shown, vacated.Position, vacated.EarlySaveIds) || cmp.Or(localSaveTime, saveTime) <= vacated.Time
+	if shown.IsLive() {
+		return hadArrived && store.GetAge(vacated.Time) <= MaxReplacementDelay
+	}
+	isTimeRaised := time.Duration(shown.Version.SaveTime-saveTime) < time.Microsecond
+	return isTimeRaised || time.Duration(shown.Version.SaveTime-vacated.Time) <= MaxReplacementDelay
+}
+
+// WasShownAt reports whether shown had arrived when the view had the feed position and the early outcomes of earlySaveIDs.
+func WasShownAt(shown replica.Node, position uint64, earlySaveIDs []uint64) bool {
+	return shown.Sequence != 0 && shown.Sequence <= position || slices.Contains(earlySaveIDs, shown.Version.SaveId)
 }

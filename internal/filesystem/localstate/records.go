@@ -1,6 +1,7 @@
 package localstate
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -92,7 +93,7 @@ func (t *Transaction) PutLocal(key, value []byte) {
 	case PathTable: // A path has one directory at a time.
 	case DocumentTable, StreamTable: // A document is in one directory at a time.
 	case FlushedTable, DeletedTable: // A draft belongs to one node.
-	case ReviewTable, DelayedTable: // A review belongs to one save.
+	case RecheckTable, DelayedTable: // A review belongs to one save.
 	default:
 		_ = t.RequireScope(replica.AllDirectories)
 	}
@@ -116,3 +117,5 @@ func (store *Store) IsExpired(recordTime int64) bool {
 func (store *Store) GetLoadRecord(view *replica.View, key namespace.Key, client Client) (*record.LoadRecord, error) {
 	return GetShared[record.LoadRecord](store, view, MakeLoadKey(key, client))
 }
+
+func GetRecordDataID(loaded *record.LoadRecord) uint64 { return cmp.Or(loaded.DataId, loaded.SaveId) }

@@ -1,6 +1,8 @@
 package localstate
 
 import (
+	"time"
+
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -55,3 +57,15 @@ func (store *Store) NewSnapshot(state *record.NameState, shown replica.Node) *Sn
 }
 
 func (s *Snapshot) IsLocalSave() bool { return s.LocalSaveTime != 0 }
+
+// tunnelInterval is how long a removed file passes its creation time on to the next file at its
+// name. NTFS does so, because applications save by replacing the file.
+const tunnelInterval = 15 * time.Second
+
+// FindPredecessor returns the file whose creation time a rename onto its name inherits, or nil.
+func (store *Store) FindPredecessor(shown *record.Version) *record.Version {
+	if shown.GetIsTombstone() && store.GetAge(shown.SaveTime).Abs() > tunnelInterval {
+		return nil
+	}
+	return namespace.GetLastLive(shown)
+}

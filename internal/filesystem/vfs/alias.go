@@ -106,7 +106,7 @@ func (v *Volume) mayRemoveForSave(view *replica.View, client Client, file child)
 		return true, nil
 	}
 	for _, key := range [...]namespace.Key{file.key, savestep.GetRenameSource(file.key.DirectoryID, file.shown.Version)} {
-		if found, err := v.findRecord(view, key, client, &localstate.Snapshot{Version: file.shown.Version}); err != nil || found.state != conflict.RecordNone {
+		if found, err := v.staleness.FindRecord(view, key, client, &localstate.Snapshot{Version: file.shown.Version}); err != nil || found.State != conflict.RecordNone {
 			return err == nil, err
 		}
 	}

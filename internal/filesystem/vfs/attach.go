@@ -143,8 +143,8 @@ func (h *fileHandle) recordLoadedHead(view *replica.View, key namespace.Key) err
 	if !h.isDataStream() {
 		return s.recordLoadedStream(view)
 	}
-	found, err := h.volume.findOwnRecord(view, key, h.client, h.branch.base.Version)
-	if s.evidence.hasLoadedFirstBase = found.state.HasVersion(); s.evidence.hasLoadedFirstBase {
+	found, err := h.volume.staleness.FindOwnRecord(view, key, h.client, h.branch.base.Version)
+	if s.evidence.hasLoadedFirstBase = found.State.HasVersion(); s.evidence.hasLoadedFirstBase {
 		s.stream.queueEffects(s.state.Load(s.stream.state.GetHeadRevision()))
 	}
 	return err

@@ -7,145 +7,78 @@ import (
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
 
-// This file carries out the decisions of package conflict on saves and deletes.
+// This file carries out the decisions of package staleness on saves and deletes.
 
 // overwrite carries out the decision on the save, calls write, and records its result. Before write, it may give save.incoming other
 // content and another save ID. It returns the next base of the save's handle.
-func (t *transaction) overwrite(save overwrite, write func() (*record.Version, error)) (*localstate.Snapshot, error) {
+func (t *transaction) overwrite(save staleness.Save, write func() (*record.Version, error)) (*localstate.Snapshot, error) {
 	v := t.volume
-	check, err := t.checkSave(save)
-	if err == nil {
-		t.deferUnprovenReport(&check)
-	}
-	if check.owesNotice = check.leavesNoticeToReview(); err == nil && !check.owesNotice {
-		err = t.applyCheck(&check)
-	}
-	if err == nil {
-		t.protectEvictedBase(&check)
-		err = t.protectFileStreams(&check)
-	}
-	if err == nil {
-		err = t.keepUnrebasedPatch(&check)
-	}
-	if err == nil {
-		err = t.protectReplacedPath(save)
-	}
-	if err == nil {
-		err = t.protectContestedOpen(&check)
-	}
-	var markedSaveID uint64
-	if err == nil {
-		markedSaveID, err = t.protectRemoved(save)
-	}
-	if err == nil {
-		err = t.reportDroppedStreams(save)
-	}
+	check, err := t.staleness.JudgeSave(save)
 	if err != nil {
 		return nil, err
 	}
-	drafted := save.incoming
-	if check.rebased != nil {
-		drafted = namespace.CopyVersion(save.incoming)
-		save.incoming.Content, save.incoming.SaveId = check.rebased, GetMergedSaveID(save.draft.Version)
-		t.emit(Event{Kind: EventModified, Path: t.GetChildPath(save.key.DirectoryID, drafted.Name), Node: v.findFile(save.key).getID(), HasNewData: true})
+	drafted := save.Incoming
+	if check.Rebased != nil {
+		drafted = namespace.CopyVersion(save.Incoming)
+		save.Incoming.Content, save.Incoming.SaveId = check.Rebased, GetMergedSaveID(save.Draft.Version)
+		t.emit(Event{Kind: EventModified, Path: t.GetChildPath(save.Key.DirectoryID, drafted.Name), Node: v.findFile(save.Key).getID(), HasNewData: true})
 	}
-	if save.draft != nil && !save.draft.IsNew && !save.shown.IsLive() { // Another site has removed the name while the file was open.
-		t.emit(Event{Kind: EventAdded, Path: t.GetChildPath(save.key.DirectoryID, drafted.Name)})
+	if save.Draft != nil && !save.Draft.IsNew && !save.Shown.IsLive() { // Another site has removed the name while the file was open.
+		t.emit(Event{Kind: EventAdded, Path: t.GetChildPath(save.Key.DirectoryID, drafted.Name)})
 	}
 	version, err := write()
 	t.onCommit(func() { v.counters.saves.Add(1) })
-	if err != nil || t.IsDisposable(save.key, version) {
+	if err != nil || t.IsDisposable(save.Key, version) {
 		return &localstate.Snapshot{Version: version}, err
 	}
-	var visitID int64
-	if !t.isRecovery { // On an old copy of the disk, the save may have been continued already.
-		visitID = v.visits.recordSave(save.client, v.now())
-	}
-	lineID := t.continueLine(&check, visitID)
-	version.LineId = cmp.Or(lineID, version.LineId) // The version is staged, not yet shared.
-	if lineID != 0 && !check.found.IsSameDevice {
-		if err := t.endInheritedLine(&check); err != nil {
-			return nil, err
-		}
-	}
-	if save.draft == nil {
-		if err := t.endRenamedLines(save.client.User, save.sourceKey, save.key); err != nil {
-			return nil, err
-		}
-	}
-	if check.Marks {
-		version.PossiblyOverwrittenSaveId = check.getOriginal().SaveId
-	} else if markedSaveID != 0 {
-		version.PossiblyOverwrittenSaveId = markedSaveID
-	}
-	if check.replaced != nil && check.Verdict != conflict.VerdictDiverged {
-		t.scheduleReview(&check, version.SaveId)
+	if err := t.staleness.RecordSave(check, version, t.isRecovery); err != nil {
+		return nil, err
 	}
 	saved := &localstate.Snapshot{Version: version, LocalSaveTime: v.now().UnixNano()}
 	state := &record.NameState{LocalSaveId: version.SaveId, LocalSaveTime: saved.LocalSaveTime, Served: version}
-	if state.ReplacedRemote, err = t.findReplacedRemote(save.key, save.shown.Version); err != nil {
+	if state.ReplacedRemote, err = t.findReplacedRemote(save.Key, save.Shown.Version); err != nil {
 		return nil, err
 	}
-	if err := t.inheritArrival(&check, state); err != nil {
+	if err := t.inheritArrival(check, state); err != nil {
 		return nil, err
 	}
-	t.PutNameState(save.key, state)
-	if !namespace.IsTemporary(save.key.Name) {
-		t.savedKeys = append(t.savedKeys, save.key)
+	t.PutNameState(save.Key, state)
+	if !namespace.IsTemporary(save.Key.Name) {
+		t.savedKeys = append(t.savedKeys, save.Key)
 	}
-	t.onCommit(func() { v.config.Pins.RecordChange(save.key) })
-	if check.rebased != nil {
+	t.onCommit(func() { v.config.Pins.RecordChange(save.Key) })
+	if check.Rebased != nil {
 		saved = &localstate.Snapshot{Version: drafted} // The name has other data than the branch, as after a remote save.
 	}
-	return saved, t.recordSave(&check, version, visitID)
+	return saved, nil
 }
 
 // inheritArrival records in next that save only renames, or adds named streams to, data that has just arrived, or that
 // is not cached and so still needs its fallback.
-func (t *transaction) inheritArrival(save *saveCheck, next *record.NameState) error {
-	if save.draft.GetIsDataModified() {
+func (t *transaction) inheritArrival(save *staleness.Check, next *record.NameState) error {
+	if save.Draft.GetIsDataModified() {
 		return nil
 	}
-	state, err := localstate.GetNameState(t.View, cmp.Or(save.sourceKey, save.key))
+	state, err := localstate.GetNameState(t.View, cmp.Or(save.SourceKey, save.Key))
 	// The fallback may be an earlier file of the source name. checkFallback applies its own access rights.
 	if state.GetServed() != nil && !t.volume.config.Cache.IsCached(next.Served.Content) {
 		next.Served, next.PartialReaders, next.PartialReadFallbackId = state.Served, state.PartialReaders, state.PartialReadFallbackId
 	}
-	isJudgedRemoval := save.source != nil && namespace.IsDeletedName(save.key.Name)
-	if cmp.Or(save.source, t.volume.localState.NewSnapshot(state, save.shown)).IsRecentArrival && !isJudgedRemoval {
+	isJudgedRemoval := save.Source != nil && namespace.IsDeletedName(save.Key.Name)
+	if cmp.Or(save.Source, t.volume.localState.NewSnapshot(state, save.Shown)).IsRecentArrival && !isJudgedRemoval {
 		next.RecentSaveId = next.LocalSaveId
 		next.RecentUntil = next.LocalSaveTime + int64(replica.ArrivalWindow)
 	}
 	return err
 }
 
-// replacement is a version that loses its name or its bytes to a client.
-type replacement struct {
-	client      Client
-	directoryID uint64
-	version     *record.Version
-	kind        replacementKind
-}
-
-type replacementKind int
-
-const (
-	// replacesEarlier is for a version that has lost its name already. It needs no copy if the name has its data again.
-	replacesEarlier replacementKind = iota
-	// replacesShown is for the last live version of a name that the transaction is about to change.
-	replacesShown
-	// replacesStream is for a version that loses only a named stream.
-	replacesStream
-	// replacesState is for a state of an open file, whatever its name shows.
-	replacesState
-)
-
 // applyDecision makes the conflict copy or the notice that decision asks for. It logs a copy with logAttributes.
-func (t *transaction) applyDecision(decision conflict.Decision, replaced replacement, logAttributes ...any) error {
+func (t *transaction) applyDecision(decision conflict.Decision, replaced staleness.Replacement, logAttributes ...any) error {
 	var name string
 	var err error
 	if decision.Verdict == conflict.VerdictDiverged {
@@ -153,71 +86,42 @@ func (t *transaction) applyDecision(decision conflict.Decision, replaced replace
 	}
 	switch {
 	case decision.IsUnproven:
-		return t.ReportUnprovenSave(t.NewAuthor(replaced.client.User, replaced.client.GUID), t.ResolveDirectoryID(replaced.directoryID), replaced.version.Name)
+		return t.ReportUnprovenSave(t.NewAuthor(replaced.Client.User, replaced.Client.GUID), t.ResolveDirectoryID(replaced.DirectoryID), replaced.Version.Name)
 	case decision.Verdict == conflict.VerdictCurrent:
 		return nil
 	case decision.Verdict == conflict.VerdictAmbiguous:
 		t.addNotice(decision.Notice, replaced)
 		return nil
-	case replaced.kind == replacesState:
-		name, err = t.AddConflictCopy(replaced.directoryID, replaced.version)
-	case replaced.kind == replacesStream:
-		name, err = t.AddStreamConflictCopy(replaced.directoryID, replaced.version)
-	case replaced.kind == replacesShown:
-		name, err = t.CopyShown(namespace.NewKey(replaced.directoryID, replaced.version.Name))
+	case replaced.Kind == staleness.ReplacesState:
+		name, err = t.AddConflictCopy(replaced.DirectoryID, replaced.Version)
+	case replaced.Kind == staleness.ReplacesStream:
+		name, err = t.AddStreamConflictCopy(replaced.DirectoryID, replaced.Version)
+	case replaced.Kind == staleness.ReplacesShown:
+		name, err = t.CopyShown(namespace.NewKey(replaced.DirectoryID, replaced.Version.Name))
 	default:
-		return t.copyReplaced(replaced.directoryID, replaced.version)
+		return t.copyReplaced(replaced.DirectoryID, replaced.Version)
 	}
 	if err != nil {
 		return err
 	}
-	return t.announceCopy(replaced.directoryID, name)
+	return t.announceCopy(replaced.DirectoryID, name)
 }
 
 // logDivergence logs that replaced needs a conflict copy, once the transaction has committed.
-func (t *transaction) logDivergence(replaced replacement, attributes []any) {
-	version := replaced.version
-	path := t.GetChildPath(t.ResolveDirectoryID(replaced.directoryID), version.Name)
+func (t *transaction) logDivergence(replaced staleness.Replacement, attributes []any) {
+	version := replaced.Version
+	path := t.GetChildPath(t.ResolveDirectoryID(replaced.DirectoryID), version.Name)
 	t.onCommit(func() {
 		t.volume.config.Logger.Info("version needs a conflict copy", append([]any{
-			"path", path, "user", replaced.client.User, "replaced_site", version.Site, "replaced_size", version.Content.GetSize(),
+			"path", path, "user", replaced.Client.User, "replaced_site", version.Site, "replaced_size", version.Content.GetSize(),
 		}, attributes...)...)
 	})
 }
 
-// applyCheck is applyDecision for the result of checkSave.
-func (t *transaction) applyCheck(check *saveCheck) error {
-	if check.replaced == nil {
-		return nil
-	}
-	if check.Deferred != conflict.VerdictCurrent {
-		return t.recordDeferredVerdict(check)
-	}
-	replaced := replacement{client: check.client, directoryID: check.key.DirectoryID, version: check.getOriginal()}
-	if check.rewritten == nil {
-		replaced.kind = replacesShown
-	}
-	return t.applyDecision(check.Decision, replaced, "evidence", (*loggedEvidence)(check))
-}
-
-// recordDeferredVerdict adds conflict.Decision.Deferred to the device's record at the name that has the replaced version now.
-func (t *transaction) recordDeferredVerdict(check *saveCheck) error {
-	key, exists, err := t.findOwnRenameDestination(check)
-	if err != nil || !exists {
-		return err
-	}
-	own, err := localstate.Get[record.LoadRecord](t.View, localstate.MakeLoadKey(key, check.client))
-	if own != nil {
-		own.DeferredVerdict = uint32(check.Deferred)
-		t.PutRecord(localstate.MakeLoadKey(key, check.client), own)
-	}
-	return err
-}
-
 // addNotice reports to every site that replaced may have held an edit.
-func (t *transaction) addNotice(kind conflict.Notice, replaced replacement) {
-	v, client, version := t.volume, replaced.client, replaced.version
-	directoryID := t.ResolveDirectoryID(replaced.directoryID)
+func (t *transaction) addNotice(kind conflict.Notice, replaced staleness.Replacement) {
+	v, client, version := t.volume, replaced.Client, replaced.Version
+	directoryID := t.ResolveDirectoryID(replaced.DirectoryID)
 	t.AddNotice(kind, t.NewAuthor(client.User, client.GUID), directoryID, version)
 	if kind == conflict.NoticeAuxiliary {
 		return
@@ -243,15 +147,9 @@ func (t *transaction) copyReplaced(directoryID uint64, replaced *record.Version)
 	return t.announceCopy(directoryID, name)
 }
 
-// decideCollision returns the decision on version, which an edit that certainly lacks it replaces.
-func decideCollision(version *record.Version, mayBeDeliberate bool) conflict.Decision {
-	evidence := conflict.Evidence{Operation: conflict.OperationCollision, Name: conflict.ClassifyName(version.Name, version), MayBeDeliberate: mayBeDeliberate}
-	return conflict.Decide(evidence, conflict.CompareNothing)
-}
-
 // keepUnmerged carries out the decision on a collision of two edits.
-func (t *transaction) keepUnmerged(replaced replacement) error {
-	return t.applyDecision(decideCollision(replaced.version, false), replaced)
+func (t *transaction) keepUnmerged(replaced staleness.Replacement) error {
+	return t.applyDecision(conflict.DecideCollision(replaced.Version, false), replaced)
 }
 
 // announceCopy tells clients of a conflict copy that the transaction has staged.
@@ -268,65 +166,12 @@ func (t *transaction) announceCopy(directoryID uint64, name string) error {
 	return err
 }
 
-// protectFromSaveStep runs before a save takes the live file at key from its name. The rest of that save
-// may never come. If the file is not stored yet, the rest may also find another office's version in its
-// place. So the save is judged now, by its temporary file if it has one.
-func (t *transaction) protectFromSaveStep(client Client, key namespace.Key, shown replica.Node) error {
-	save := overwrite{client: client, key: key, shown: shown, isProvisional: true}
-	if temporaryKey, exists := t.volume.findTemporaryFile(client, key.DirectoryID); exists {
-		temporary, err := t.Lookup(temporaryKey)
-		if err != nil {
-			return err
-		}
-		if namespace.IsLive(temporary.Version) && temporaryKey != key {
-			save.incoming = temporary.Version
-		}
-	}
-	check, err := t.checkSave(save)
-	if err != nil {
-		return err
-	}
-	return t.applyCheck(&check)
-}
-
 // protectFromDelete runs before the live file at key is deleted.
 func (t *transaction) protectFromDelete(client Client, key namespace.Key, shown replica.Node) error {
 	if isJudged, err := t.protectReplacedMember(client, key, shown); isJudged || err != nil {
 		return err
 	}
-	evidence, savedName, err := t.describeDelete(client, key, shown)
-	if err != nil {
-		return err
-	}
-	decision := conflict.Decide(evidence, conflict.CompareNothing)
-	if savedName != nil {
-		saved := replacement{client: client, directoryID: t.ResolveDirectoryID(savedName.DirectoryId), version: namespace.CopyVersion(shown.Version)}
-		saved.version.Name = savedName.Name
-		if err := t.RequireScope(saved.directoryID); err != nil {
-			return err
-		}
-		defer t.AwaitStagedCopy(key)
-		return t.applyDecision(decision, saved)
-	}
-	if decision.Verdict == conflict.VerdictCurrent {
-		if err := t.reportDeletedStreams(client, key, shown.Version); err != nil {
-			return err
-		}
-	}
-	temporaryKey, hasTemporary := t.volume.findTemporaryFile(client, key.DirectoryID)
-	isSaveStep := hasTemporary && temporaryKey != key
-	if !isSaveStep {
-		return t.applyDecision(decision, replacement{client: client, directoryID: key.DirectoryID, version: shown.Version, kind: replacesShown})
-	}
-	isUnstoredFile := shown.IsPending && shown.Version.ConflictOf == ""
-	if decision.Verdict == conflict.VerdictCurrent && !isUnstoredFile {
-		return nil
-	}
-	// The save may be making room for its own backup, and then does not replace this file.
-	if isBackup, err := t.isBackupOfLoadedFile(client, key.DirectoryID, shown.Version); err != nil || isBackup {
-		return err
-	}
-	return t.protectFromSaveStep(client, key, shown)
+	return t.staleness.JudgeDelete(client, key, shown)
 }
 
 // deleteVersion deletes the live file at key.
@@ -347,7 +192,7 @@ func (t *transaction) recordRemoval(client Client, key namespace.Key, shown repl
 	t.onCommit(func() { t.volume.config.Pins.RecordChange(key) })
 	_, isSaving := t.volume.findTemporaryFile(client, key.DirectoryID)
 	isSaveStep := isAside || isSaving && !namespace.IsTemporary(key.Name)
-	return errors.Join(t.rememberRemoval(client, key, shown), t.unmarkMovedAside(client, key), t.preserveArrival(key, shown, !isSaveStep))
+	return errors.Join(t.staleness.RecordRemoval(client, key, shown), t.preserveArrival(key, shown, !isSaveStep))
 }
 
 // preserveArrival runs before a local change puts a pending record over the shown version without
@@ -371,4 +216,31 @@ func (t *transaction) preserveArrival(key namespace.Key, shown replica.Node, for
 		t.PutNameState(key, state)
 	}
 	return nil
+}
+
+// findReplacedRemote returns record.NameState.ReplacedRemote for after a local save over shown, which may be nil, at key.
+func (t *transaction) findReplacedRemote(key namespace.Key, shown *record.Version) (*record.Version, error) {
+	last := namespace.GetLastLive(shown)
+	if last == nil {
+		return nil, nil
+	}
+	if namespace.GetAuthor(last).GetSite() != t.volume.config.Replica.Site() {
+		return &record.Version{SaveId: last.SaveId, DataId: last.DataId, SaveTime: last.SaveTime, Content: last.Content, Streams: last.Streams}, nil
+	}
+	state, err := localstate.GetNameState(t.View, key)
+	return state.GetReplacedRemote(), err
+}
+
+// retainEarlierVersion returns version with name, and with content that is valid until the transaction ends. It returns nil
+// if the content has left the journal and the cache, because a load record retains nothing.
+func (t *transaction) retainEarlierVersion(version *record.Version, name string) *record.Version {
+	contents := t.volume.config.Cache
+	retained := namespace.CopyVersion(version)
+	retained.Name, retained.Content = name, contents.ResolveAlias(version.Content)
+	contents.Retain(retained.Content)
+	t.ownedContents = append(t.ownedContents, retained.Content)
+	if retained.Content = contents.ResolveAlias(retained.Content); retained.Content.GetLocalId() != 0 && !contents.IsCached(retained.Content) {
+		return nil
+	}
+	return retained
 }

@@ -23,7 +23,7 @@ func (h *fileHandle) CopyRange(ctx context.Context, source Handle, sourceOffset,
 		return err
 	}
 	if content == nil {
-		file.recordCopyBack(h)
+		file.getReader().RecordCopyBack(h.getReader())
 		return copyThroughBuffer(ctx, h, source, sourceOffset, offset, length)
 	}
 	defer h.volume.config.Cache.Release(content)

@@ -64,7 +64,7 @@ type CutOffImporter struct {
 // NewCutOffImporter returns an importer that the caller closes.
 func (v *Volume) NewCutOffImporter() *CutOffImporter { return &CutOffImporter{volume: v} }
 
-// BeginSave abandons any incomplete save. isKnown says that the volume has this one already.
+// BeginSave abandons any incomplete save. IsKnown says that the volume has this one already.
 func (i *CutOffImporter) BeginSave(header []byte) (isKnown bool, err error) {
 	i.Close()
 	i.draft = &record.Draft{}

@@ -13,6 +13,7 @@ import (
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
@@ -55,7 +56,7 @@ func (t *transaction) recordDirectoryMove(client Client, directory *record.Direc
 // recordDirectoryRemoval runs before client removes directory.
 func (t *transaction) recordDirectoryRemoval(client Client, directory *record.Directory) error {
 	change, err := getDirectoryChange(t.View, directory.Id)
-	if change == nil || !change.IsSwapped && t.volume.getAge(change.MoveTime) > maxReplacementDelay {
+	if change == nil || !change.IsSwapped && t.volume.getAge(change.MoveTime) > localstate.MaxReplacementDelay {
 		change = &record.DirectoryChange{}
 	}
 	change.Time, change.Client, change.IsRemoved, change.LastMoveId = t.volume.now().UnixNano(), localstate.EncodeClient(client), true, directory.LastMoveId
@@ -293,7 +294,7 @@ func (v *Volume) checkRemovedDirectory(ctx context.Context, directoryID uint64) 
 		if v.config.IsFeedCurrent != nil && !v.config.IsFeedCurrent() { // A later batch may have that site's removal.
 			return false
 		}
-		if err = v.restoreDeletedTree(localstate.DecodeClient(change.Client), directoryID, change.Time-int64(maxReplacementDelay), moverPosition); err == nil {
+		if err = v.restoreDeletedTree(localstate.DecodeClient(change.Client), directoryID, change.Time-int64(localstate.MaxReplacementDelay), moverPosition); err == nil {
 			v.forgetDirectoryChange(directoryID)
 		}
 	case directory.IsRemoved:
@@ -430,12 +431,12 @@ func (t *transaction) evacuateFile(client Client, key namespace.Key, found *succ
 		return err
 	}
 	t.emit(Event{Kind: EventRemoved, Path: t.GetChildPath(key.DirectoryID, shown.Version.Name)})
-	actor, decision := t.NewAuthor(client.User, client.GUID), decideCollision(copied, false)
+	actor, decision := t.NewAuthor(client.User, client.GUID), conflict.DecideCollision(copied, false)
 	if t.volume.haveSameData(member, copied) {
 		return t.DeleteFile(key, actor)
 	}
 	if decision.Verdict != conflict.VerdictDiverged {
-		return errors.Join(t.applyDecision(decision, replacement{client: client, directoryID: found.id, version: copied}), t.DeleteFile(key, actor))
+		return errors.Join(t.applyDecision(decision, staleness.Replacement{Client: client, DirectoryID: found.id, Version: copied}), t.DeleteFile(key, actor))
 	}
 	name, err := t.ReplaceWithConflictCopy(key, found.id, copied, actor)
 	if err != nil {
@@ -484,9 +485,9 @@ func (v *Volume) checkBackupArrival(event replica.Event, isInKeptTree map[uint64
 	if !namespace.IsLive(version) || version.Site == v.config.Replica.Site() {
 		return
 	}
-	kind := replacesEarlier
+	kind := staleness.ReplacesEarlier
 	if v.haveSameData(version, event.OldVersion) {
-		if kind = replacesStream; !hasWrittenUserStream(event.OldVersion, version) {
+		if kind = staleness.ReplacesStream; !hasWrittenUserStream(event.OldVersion, version) {
 			return
 		}
 	}
@@ -520,8 +521,8 @@ func (v *Volume) checkBackupArrival(event replica.Event, isInKeptTree map[uint64
 		// Users also edit a directory that was kept on purpose, and later changes of its access rights would not reach a copy.
 		// So only a save that was meant for the former path, of a file that a package still has, gets one.
 		isPackageMember := member != nil && path.Ext(change.FormerName) != ""
-		mayBeDeliberate := !isPackageMember || t.IsSavedAfterMove(version.SaveId, backup) || time.Duration(version.SaveTime-change.MoveTime) > maxReplacementDelay
-		return t.applyInSuccessor(decideCollision(carried, mayBeDeliberate), found, replacement{client: localstate.DecodeClient(change.Client), directoryID: directoryID, version: carried, kind: kind})
+		mayBeDeliberate := !isPackageMember || t.IsSavedAfterMove(version.SaveId, backup) || time.Duration(version.SaveTime-change.MoveTime) > localstate.MaxReplacementDelay
+		return t.applyInSuccessor(conflict.DecideCollision(carried, mayBeDeliberate), found, staleness.Replacement{Client: localstate.DecodeClient(change.Client), DirectoryID: directoryID, Version: carried, Kind: kind})
 	})
 }
 
@@ -554,7 +555,7 @@ func (v *Volume) restoreAfterVoidSwap(before *record.Directory) {
 
 // visitDeletedFiles calls visit, with no lock held, for each file in directoryID that client has deleted since startTime.
 func (v *Volume) visitDeletedFiles(client Client, directoryID uint64, startTime int64, visit func(key namespace.Key, tombstone replica.Node) error) error {
-	return v.visitDeletesIf(directoryID, startTime, func(tombstone *record.Version) bool { return v.isOwnRemoval(tombstone, client) }, visit)
+	return v.visitDeletesIf(directoryID, startTime, func(tombstone *record.Version) bool { return v.localState.IsOwnRemoval(tombstone, client) }, visit)
 }
 
 // visitDeletesIf is visitDeletedFiles for the tombstones that isSelected accepts.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"sitefs/internal/filesystem/localstate"
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
@@ -18,7 +20,7 @@ func (h *directoryHandle) getStream() string {
 }
 
 func findInlineStream(streams []*record.InlineStream, name string) int {
-	return slices.IndexFunc(streams, func(stream *record.InlineStream) bool { return isSameName(stream.Name, name) })
+	return slices.IndexFunc(streams, func(stream *record.InlineStream) bool { return namespace.IsSameName(stream.Name, name) })
 }
 
 // editStreams replaces the list of streams by what edit makes of a copy. Index is that of the
@@ -39,7 +41,7 @@ func (h *directoryHandle) editStreams(edit func(streams []*record.InlineStream, 
 		if err := validateInlineStreams(streams); err != nil {
 			return err
 		}
-		if err := t.protectDirectoryStreams(h.client, directory, streams); err != nil {
+		if err := t.staleness.JudgeDirectoryStreams(h.client, directory, streams); err != nil {
 			return err
 		}
 		h.hasWritten.Store(true)
@@ -104,7 +106,7 @@ func (h *directoryHandle) ReadAt(ctx context.Context, buffer []byte, offset int6
 		data, err = h.getStreamData()
 	}
 	if isWriter, _ := h.getWriteState(); err == nil && !isWriter {
-		err = h.volume.recordStreamRead(ctx, h.opened.Id, streamUse{h.client, h.opened.Id, h.getStream()}, hashStream(data), int64(len(data)))
+		err = h.volume.recordStreamRead(ctx, h.opened.Id, localstate.StreamUse{Client: h.client, OwnerID: h.opened.Id, Name: h.getStream()}, localstate.HashStream(data), int64(len(data)))
 	}
 	return readBytesAt(data, buffer, offset), err
 }

@@ -106,7 +106,7 @@ func (h *directoryHandle) validateStreamSize(offset, size int64) error {
 		directory, err := h.getDirectory(view)
 		limit := int64(MaxDirectoryStreamBytes)
 		for _, stream := range directory.GetStreams() {
-			if !isSameName(stream.Name, name) {
+			if !namespace.IsSameName(stream.Name, name) {
 				limit -= int64(len(stream.Data))
 			}
 		}
@@ -198,7 +198,7 @@ func (h *directoryHandle) interruptOtherSaves(copied *streamCopy, name string) {
 	}
 	copied.writers = slices.DeleteFunc(copied.writers, isOtherDevice)
 	for _, saver := range h.node.streamSavers {
-		saver.isInterrupted = saver.isInterrupted || isOtherDevice(saver) && isSameName(saver.getStream(), name)
+		saver.isInterrupted = saver.isInterrupted || isOtherDevice(saver) && namespace.IsSameName(saver.getStream(), name)
 	}
 	if h.isInterrupted = false; !slices.Contains(h.node.streamSavers, h) {
 		h.node.streamSavers = append(h.node.streamSavers, h)

@@ -9,6 +9,7 @@ import (
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/platform"
 	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/record"
@@ -41,7 +42,7 @@ func (b *branch) saveDiverged(ctx context.Context, c *commit) error {
 				} else if shown.Version.GetSaveId() == GetMergedSaveID(head) { // The notice must name the version that was stored.
 					head = shown.Version
 				}
-				return t.applyDecision(decideCollision(head, true), replacement{s.client, directoryID, head, replacesState})
+				return t.applyDecision(conflict.DecideCollision(head, true), staleness.Replacement{Client: s.client, DirectoryID: directoryID, Version: head, Kind: staleness.ReplacesState})
 			})
 		}
 		if err != nil {
@@ -49,7 +50,7 @@ func (b *branch) saveDiverged(ctx context.Context, c *commit) error {
 		}
 	}
 	isData := s.stream.name == ""
-	if planned.Placement != openfile.PlaceAsSuccessor && isData && !s.evidence.isNew && b.volume.hasEqualData(ctx, c.draft.Version, s.evidence.base) {
+	if planned.Placement != openfile.PlaceAsSuccessor && isData && !s.evidence.isNew && b.volume.contents.HasEqualData(ctx, c.draft.Version, s.evidence.base) {
 		b.node.mu.Lock()
 		defer b.node.mu.Unlock()
 		c.confirmWithoutName() // A viewer has written back what it read.
@@ -80,7 +81,7 @@ func (c *commit) markHeadKept() {
 func (b *branch) copyHead(ctx context.Context, c *commit) error {
 	v, stream, head := b.volume, c.session.stream, namespace.CopyVersion(b.base.Version)
 	position, _ := findVersionSegment(head, stream.name) // An absent stream is empty.
-	if c.markHeadKept(); position.size == 0 || stream.name == "" && v.hasEqualData(ctx, c.draft.Version, head) {
+	if c.markHeadKept(); position.size == 0 || stream.name == "" && v.contents.HasEqualData(ctx, c.draft.Version, head) {
 		return nil
 	}
 	head.LineId = platform.NewID(v.config.Runtime) // Only saveAsCopy may continue the copy.
@@ -140,12 +141,12 @@ func (c *commit) keepReplaced(ctx context.Context, replaced openfile.Replaced) e
 	defer v.config.Cache.Release(version.Content)
 	return b.updateAttached(func(t *transaction, directoryID uint64) error {
 		named := t.nameVersion(b.node, version)
-		switch decision := decideCollision(named, replaced.IsAmbiguous); {
+		switch decision := conflict.DecideCollision(named, replaced.IsAmbiguous); {
 		case decision.Verdict == conflict.VerdictAmbiguous && decision.Notice == conflict.NoticeVersion: // History has no such version.
 			draft := &record.Draft{Id: named.SaveId, DirectoryId: directoryID, Version: named}
 			t.addCutOffSave(draft, named.User, fmt.Sprintf("another client replaced unflushed writes; the gateway keeps the file's %d bytes for recovery", namespace.DataSize(named)))
 		case stream.name == "":
-			return t.keepUnmerged(replacement{client: c.session.client, directoryID: directoryID, version: named})
+			return t.keepUnmerged(staleness.Replacement{Client: c.session.client, DirectoryID: directoryID, Version: named})
 		default:
 			return t.keepUnmergedState(c.session, directoryID, named)
 		}
@@ -167,7 +168,7 @@ func (t *transaction) keepUnmergedState(s *session, directoryID uint64, version 
 		version = namespace.CopyForStreamConflict(version)
 		version.SaveId, version.LineId = platform.NewID(t.volume.config.Runtime), lineID
 	}
-	return t.keepUnmerged(replacement{s.client, directoryID, version, replacesState})
+	return t.keepUnmerged(staleness.Replacement{Client: s.client, DirectoryID: directoryID, Version: version, Kind: staleness.ReplacesState})
 }
 
 // saveAsCopy makes c a conflict copy, or the next version of the one that has its session's earlier writes.

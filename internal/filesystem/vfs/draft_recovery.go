@@ -12,6 +12,7 @@ import (
 	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
@@ -138,7 +139,7 @@ func (t *transaction) recoverDraft(draft *record.Draft) error {
 	}
 	if t.volume.isDraftReplaced(shown, draft) {
 		version.Site = t.volume.config.Replica.Site()
-		return t.keepUnmerged(replacement{localstate.DecodeClient(draft.Client), directoryID, version, replacesState})
+		return t.keepUnmerged(staleness.Replacement{Client: localstate.DecodeClient(draft.Client), DirectoryID: directoryID, Version: version, Kind: staleness.ReplacesState})
 	}
 	_, err = t.saveFile(draft)
 	return err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
 )
 
@@ -45,7 +46,7 @@ func (h *fileHandle) guardWrite(c change, now time.Time) {
 		c.Start, c.End = max(c.End, 1)-1, max(c.End, 1)
 	}
 	for _, e := range h.node.exclusions {
-		if isSameName(e.holder.stream, h.stream) && e.guardsWrite(uint64(c.Start), uint64(c.End), e.holder.client == h.client, now) {
+		if namespace.IsSameName(e.holder.stream, h.stream) && e.guardsWrite(uint64(c.Start), uint64(c.End), e.holder.client == h.client, now) {
 			e.useTime, e.guarded = now, h.branch
 		}
 	}
@@ -54,7 +55,7 @@ func (h *fileHandle) guardWrite(c change, now time.Time) {
 // listExclusions returns the exclusions that hide writes to the named stream of b. It needs node.mu.
 func (b *branch) listExclusions(stream string) (active []*exclusion) {
 	for _, e := range b.node.exclusions {
-		if e.hides(b) && isSameName(e.holder.stream, stream) {
+		if e.hides(b) && namespace.IsSameName(e.holder.stream, stream) {
 			active = append(active, e)
 		}
 	}

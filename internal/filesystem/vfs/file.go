@@ -39,7 +39,7 @@ type fileHandle struct {
 
 	// The other fields are guarded by node.mu.
 	stream   string
-	spelling pathSpelling
+	spelling namespace.PathSpelling
 	// opened describes the file once its name shows nothing else. It may be nil.
 	opened *record.Version
 	// The handle reads session, which is one of branch, if those are set, else pinned. It holds a reference to each.
@@ -211,7 +211,7 @@ func (h *fileHandle) describe() (info Info, hasStream bool, err error) {
 				b.getDeferredMetadata(h.client).applyTo(&info, shown.Version.GetMetadata())
 			}
 		}
-		if !isSameName(info.Name, h.node.name) {
+		if !namespace.IsSameName(info.Name, h.node.name) {
 			info.Name = h.node.name
 		}
 		if hasStream = info.SelectStream(h.stream); hasStream && h.session != nil {

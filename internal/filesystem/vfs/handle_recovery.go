@@ -331,7 +331,7 @@ func (h *fileHandle) readsOutdatedData() (isOutdated bool) {
 	return isOutdated || err != nil
 }
 
-// haveSameStreamData is haveSameData for the stream name, which is empty for the data.
+// haveSameStreamData is HaveSameData for the stream name, which is empty for the data.
 func (v *Volume) haveSameStreamData(a, b *record.Version, name string) bool {
 	if name == "" {
 		return v.haveSameData(a, b)

@@ -9,6 +9,7 @@ import (
 	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/storage/record"
 )
 
@@ -180,16 +181,16 @@ func (held heldVersion) describe() *record.HeldVersion {
 
 // keepHeldVersion needs no lock of a node.
 func (t *transaction) keepHeldVersion(directoryID uint64, name string, held *record.HeldVersion) error {
-	replaced := replacement{client: localstate.DecodeClient(held.Client), directoryID: directoryID, version: namespace.CopyVersion(held.Version)}
-	if replaced.version.Name = name; replaced.version.Site == "" {
-		replaced.version.Site = t.volume.config.Replica.Site()
+	replaced := staleness.Replacement{Client: localstate.DecodeClient(held.Client), DirectoryID: directoryID, Version: namespace.CopyVersion(held.Version)}
+	if replaced.Version.Name = name; replaced.Version.Site == "" {
+		replaced.Version.Site = t.volume.config.Replica.Site()
 	}
 	if held.Cause == record.HeldVersion_CAUSE_OTHER_CLOSE { // The device meant to replace it, and history has it.
-		t.AddInterruptedSaveNotice(replaced.client.User, directoryID, replaced.version)
+		t.AddInterruptedSaveNotice(replaced.Client.User, directoryID, replaced.Version)
 		return nil
 	}
 	if held.Stream != "" {
-		replaced.version, replaced.kind = namespace.CopyForStreamConflict(replaced.version), replacesState
+		replaced.Version, replaced.Kind = namespace.CopyForStreamConflict(replaced.Version), staleness.ReplacesState
 	}
 	return t.keepUnmerged(replaced)
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"sitefs/internal/filesystem/comparison"
 	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
@@ -244,7 +245,7 @@ func (v *Volume) checkHotJournal(ctx context.Context, key namespace.Key) (isDone
 	// Only the content tells a journal from a document with such a name.
 	magic := make([]byte, len(journalMagic))
 	if state == hotJournalOutdated && namespace.DataSize(journal) >= int64(len(magic)) {
-		readContext, cancel := v.config.Runtime.WithTimeout(ctx, comparisonTimeout)
+		readContext, cancel := v.config.Runtime.WithTimeout(ctx, comparison.Timeout)
 		defer cancel()
 		if _, err := v.config.Cache.ReadAt(readContext, journal.Content, magic, 0); err != nil {
 			return false

@@ -130,14 +130,12 @@ func (info *Info) SelectStream(name string) bool {
 	}
 	info.RemoveFallback()
 	info.Size = 0
-	index := slices.IndexFunc(info.Streams, func(stream StreamInfo) bool { return isSameName(stream.Name, name) })
+	index := slices.IndexFunc(info.Streams, func(stream StreamInfo) bool { return namespace.IsSameName(stream.Name, name) })
 	if index >= 0 {
 		info.Size = info.Streams[index].Size
 	}
 	return index >= 0
 }
-
-func isSameName(a, b string) bool { return a == b || namespace.FoldName(a) == namespace.FoldName(b) }
 
 func (v *Volume) newMetadata(options OpenOptions) *record.Metadata {
 	now := toFileTime(v.now())

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/record"
 )
 
@@ -19,7 +20,7 @@ func (v *Volume) readInlineData(l layout, name string, content *record.Content) 
 		return nil
 	}
 	for _, other := range l {
-		if !isSameName(other.stream.Name, name) {
+		if !namespace.IsSameName(other.stream.Name, name) {
 			totalBytes += int64(len(other.stream.Data))
 		}
 	}

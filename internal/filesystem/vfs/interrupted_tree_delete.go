@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/replication/replica"
@@ -44,7 +45,7 @@ func (v *Volume) reportInterruptedTreeDelete(event replica.Event) {
 		}
 		return nil
 	})
-	startTime := v.now().Add(-maxReplacementDelay).UnixNano()
+	startTime := v.now().Add(-localstate.MaxReplacementDelay).UnixNano()
 	for _, client := range clients {
 		v.background.Go(func() error {
 			var first *record.Version
@@ -52,7 +53,7 @@ func (v *Volume) reportInterruptedTreeDelete(event replica.Event) {
 			deletedCount := 0
 			err := v.visitDeletedTree(client, directory.Id, startTime, func(key namespace.Key, tombstone replica.Node) error {
 				deleted := tombstone.Version.Replaced
-				wasSeen := !tombstone.IsPending && wasShownAt(tombstone, event.MoverPosition, nil)
+				wasSeen := !tombstone.IsPending && localstate.WasShownAt(tombstone, event.MoverPosition, nil)
 				if wasSeen || !isRestorable(key, namespace.DataSize(deleted)) || savestep.HasAsideName(deleted) {
 					return nil
 				}

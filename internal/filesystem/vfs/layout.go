@@ -27,7 +27,7 @@ func findSegment(dataSize int64, streams []*record.Stream, name string) (segment
 	}
 	offset := dataSize
 	for index, stream := range streams {
-		if isSameName(stream.Name, name) {
+		if namespace.IsSameName(stream.Name, name) {
 			return segment{index, offset, stream.Size}, nil
 		}
 		offset += stream.Size
@@ -80,7 +80,7 @@ func newLayout(version *record.Version) layout {
 
 // findIndex returns len(l) if there is no such stream.
 func (l layout) findIndex(name string) (index int) {
-	for index < len(l) && !isSameName(l[index].stream.Name, name) {
+	for index < len(l) && !namespace.IsSameName(l[index].stream.Name, name) {
 		index++
 	}
 	return index

@@ -6,6 +6,7 @@ import (
 	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
@@ -20,7 +21,7 @@ func (t *transaction) mergeWithShown(client Client, directoryID uint64, base, lo
 	race := replica.NewRace(base, local, shown)
 	race.IsLocalLater = true
 	if merge.HasStreamConflict(race) {
-		if err := t.keepUnmerged(replacement{client, directoryID, shown, replacesStream}); err != nil {
+		if err := t.keepUnmerged(staleness.Replacement{Client: client, DirectoryID: directoryID, Version: shown, Kind: staleness.ReplacesStream}); err != nil {
 			return nil, err
 		}
 	}
@@ -32,7 +33,7 @@ func (t *transaction) mergeWithShown(client Client, directoryID uint64, base, lo
 		hasLiveFile := namespace.IsLive(shown) && merge.IsSameDocument(shown.Metadata, base.GetMetadata())
 		if !hasLiveFile && merge.WritesUserStream(race) {
 			local.Site = t.volume.config.Replica.Site() // The copy is named after it.
-			return nil, t.keepUnmerged(replacement{client, directoryID, local, replacesStream})
+			return nil, t.keepUnmerged(staleness.Replacement{Client: client, DirectoryID: directoryID, Version: local, Kind: staleness.ReplacesStream})
 		}
 		return nil, nil
 	} else if result.Outcome != merge.Combine {

@@ -29,7 +29,7 @@ func (v *Volume) findDisplacedFile(view *replica.View, client Client, file child
 	if err != nil || getTimeBetweenCreations(directory.GetMetadata(), copied.shown.Version.Metadata) > savestep.SlowStepTimeout {
 		return nil, err
 	}
-	if own, err := v.findOwnRecord(view, file.key, client, version); err != nil || own.state.HasVersion() {
+	if own, err := v.staleness.FindOwnRecord(view, file.key, client, version); err != nil || own.State.HasVersion() {
 		return nil, err
 	}
 	return copied, nil

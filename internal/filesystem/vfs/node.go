@@ -50,7 +50,7 @@ type node struct {
 	// only its metadata. It is nil once another node has continued the document there.
 	knownVersion   *record.Version
 	handles        []*fileHandle
-	writerSpelling pathSpelling
+	writerSpelling namespace.PathSpelling
 	// closingHandles have left handles, but not yet their sessions.
 	closingHandles []*fileHandle
 	branches       []*branch

@@ -13,6 +13,7 @@ import (
 	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -249,25 +250,13 @@ func (v *Volume) reportMistakenOpen(client Client, target location) {
 	if v.hasHandle(client, target.key) {
 		v.oldPathLookups.addContestedOpen(client, target)
 	}
-	replaced := replacement{client: client, directoryID: target.key.DirectoryID, version: target.shown.Version}
+	replaced := staleness.Replacement{Client: client, DirectoryID: target.key.DirectoryID, Version: target.shown.Version}
 	v.background.Go(func() error { // The caller has a view.
-		v.updateRecordsIn(replaced.directoryID, func(t *transaction) error { return t.applyDecision(decideCollision(replaced.version, true), replaced) })
+		v.updateRecordsIn(replaced.DirectoryID, func(t *transaction) error {
+			return t.applyDecision(conflict.DecideCollision(replaced.Version, true), replaced)
+		})
 		return nil
 	})
-}
-
-// protectContestedOpen makes a conflict copy of the file that a whole save replaces after reportMistakenOpen, unless the save has
-// renamed it to a backup.
-func (t *transaction) protectContestedOpen(check *saveCheck) error {
-	shown := check.shown.Version
-	replaced := namespace.GetLastLive(shown)
-	if replaced == nil || !t.volume.oldPathLookups.hasContestedOpen(check.client, check.key, replaced) {
-		return nil
-	}
-	if shown.IsTombstone && shown.IsRenamed || check.Verdict == conflict.VerdictDiverged || check.draft != nil && !check.draft.IsDataModified || check.isPartial() || t.volume.haveSameData(replaced, check.incoming) {
-		return nil
-	}
-	return t.keepUnmerged(replacement{check.client, check.key.DirectoryID, replaced, replacesShown})
 }
 
 // openFileIndex holds the open files beneath each directory, for one batch of remote changes.

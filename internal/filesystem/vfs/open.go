@@ -74,7 +74,7 @@ func (v *Volume) openExisting(client Client, path string, options OpenOptions) (
 	}
 	if errors.Is(err, ErrNotFound) && namespace.IsLockFile(target.key.Name) {
 		// Another site deleted the lock file, so this client will not.
-		v.updateRecordsIn(target.key.DirectoryID, func(t *transaction) error { return t.releaseLock(client, target.key) })
+		v.updateRecordsIn(target.key.DirectoryID, func(t *transaction) error { return t.staleness.ReleaseLock(client, target.key) })
 	}
 	return handle, target, err
 }
@@ -180,7 +180,7 @@ func (t *transaction) createFile(client Client, target location, options OpenOpt
 	if err != nil {
 		return nil, err
 	}
-	if err := t.takeLock(client, target.key, true); err != nil {
+	if err := t.staleness.TakeLock(client, target.key, true); err != nil {
 		return nil, err
 	}
 	h := v.newFileHandle(client, target, options.Stream, nil, nil)

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -13,7 +14,7 @@ import (
 type location struct {
 	// child is the last component. Its key is zero for the root.
 	child
-	spelling pathSpelling
+	spelling namespace.PathSpelling
 	// usedAliases lists the aliases that the path crossed before its client was admitted to them.
 	usedAliases []namespace.Key
 	// isAlias is set if the last component is an alias. isOldPath is set if any is, and no temporary directory of the client follows it.
@@ -74,7 +75,7 @@ func (v *Volume) resolvePath(view *replica.View, client Client, path string, isF
 		if err != nil {
 			return result, err
 		}
-		result.spelling.addName(name, result.child)
+		result.spelling.AddName(name, cmp.Or(result.storedName, result.name))
 		path, result.isAlias = rest, false
 		if alias := v.findAlias(view, result.key); alias != nil && !result.shown.IsLive() {
 			if err := followAlias(view, alias, client, isParent && isForSave, &result); err != nil {

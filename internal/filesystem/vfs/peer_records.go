@@ -22,7 +22,7 @@ import (
 func (v *Volume) CountReviews() (count int64) {
 	_ = v.read(func(view *replica.View) error { // A review that cannot be read cannot be made.
 		count = 0
-		return view.ScanLocal([]byte{localstate.ReviewTable}, func(_, _ []byte) bool {
+		return view.ScanLocal([]byte{localstate.RecheckTable}, func(_, _ []byte) bool {
 			count++
 			return true
 		})
@@ -121,4 +121,19 @@ func putIfLater[T any, P interface {
 		t.PutLocal(localKey, value)
 	}
 	return err
+}
+
+// RecordBaseLoss durably records that clients have used another disk, at lastUseTime (Unix
+// nanoseconds, 0 if unknown) and possibly later.
+func (v *Volume) RecordBaseLoss(ctx context.Context, lastUseTime int64) error {
+	err := v.update(func(t *transaction) error {
+		t.AllowOverflow()
+		now := v.now().UnixNano() // The other machine's clock may have been ahead.
+		t.PutRecord(localstate.MakeKey(localstate.LossTable, 0), &record.BaseLoss{Time: now, LastUseTime: min(lastUseTime, now)})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return v.sync(ctx)
 }

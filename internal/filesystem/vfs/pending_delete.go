@@ -11,6 +11,7 @@ import (
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -258,7 +259,7 @@ func hasWrittenUserStream(previous, current *record.Version) bool {
 // written a named stream meanwhile, which a conflict copy then keeps.
 func (t *transaction) finishDelete(client Client, key namespace.Key, shown replica.Node, hasStreamWrite bool) error {
 	if hasStreamWrite {
-		if err := t.keepUnmerged(replacement{client, key.DirectoryID, shown.Version, replacesStream}); err != nil {
+		if err := t.keepUnmerged(staleness.Replacement{Client: client, DirectoryID: key.DirectoryID, Version: shown.Version, Kind: staleness.ReplacesStream}); err != nil {
 			return err
 		}
 	}

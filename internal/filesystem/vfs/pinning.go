@@ -13,7 +13,7 @@ import (
 // This file keeps read-only handles and client caches from mixing two versions.
 
 func (h *fileHandle) sharesCacheWith(other *fileHandle) bool {
-	return other != h && h.cacheKey != [16]byte{} && other.cacheKey == h.cacheKey && other.client.GUID == h.client.GUID && isSameName(other.stream, h.stream)
+	return other != h && h.cacheKey != [16]byte{} && other.cacheKey == h.cacheKey && other.client.GUID == h.client.GUID && namespace.IsSameName(other.stream, h.stream)
 }
 
 // advanceCache makes what h reads the one version of its client cache. It runs when h joins a session and at each
@@ -86,7 +86,7 @@ func (h *fileHandle) listSharingReaders() (followers, others []*fileHandle) {
 	for index, other := range h.node.handles {
 		isWriter := func(writer *fileHandle) bool { return writer.canWrite && other.isSameWriter(writer) }
 		switch {
-		case other.branch != b || other.canWrite || other.hasWritten || other.followsAllWrites || !isSameName(other.stream, h.stream) || slices.ContainsFunc(h.node.handles, isWriter):
+		case other.branch != b || other.canWrite || other.hasWritten || other.followsAllWrites || !namespace.IsSameName(other.stream, h.stream) || slices.ContainsFunc(h.node.handles, isWriter):
 		case other.session != h.session && other.session.isDirty(): // Its own device's save keeps it apart from that of h.
 		case other.pinned == nil && index > ownIndex:
 			followers = append(followers, other)

@@ -170,13 +170,7 @@ func (h *fileHandle) MayHaveLoaded() bool {
 		if err != nil || !namespace.IsLive(shown.Version) {
 			return err
 		}
-		key := h.node.getKey(view)
-		found, err := h.volume.findRecord(view, key, h.client, h.volume.localState.NewSnapshot(&record.NameState{}, shown))
-		if mayHaveLoaded = found.state != conflict.RecordNone; mayHaveLoaded || err != nil {
-			return err
-		}
-		former, err := h.volume.findDocumentRecord(view, key, h.client, shown.Version)
-		mayHaveLoaded = former != nil
+		mayHaveLoaded, err = h.volume.staleness.MayHaveLoaded(view, h.node.getKey(view), h.client, shown)
 		return err
 	})
 	return mayHaveLoaded || err != nil

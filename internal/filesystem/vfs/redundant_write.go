@@ -3,9 +3,11 @@ package vfs
 import (
 	"slices"
 
+	"sitefs/internal/filesystem/comparison"
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/storage/record"
 )
 
@@ -25,13 +27,13 @@ func (t *transaction) isRedundantWrite(draft *record.Draft, shown *record.Versio
 	}
 	saved = namespace.CopyVersion(saved)
 	saved.Site = t.volume.config.Replica.Site()
-	return true, t.keepUnmerged(replacement{localstate.DecodeClient(draft.Client), draft.DirectoryId, saved, replacesState})
+	return true, t.keepUnmerged(staleness.Replacement{Client: localstate.DecodeClient(draft.Client), DirectoryID: draft.DirectoryId, Version: saved, Kind: staleness.ReplacesState})
 }
 
 // isOutdatedUndo reports whether draft restores what its handle opened by a partial write, although another
 // edit has the name by now. A viewer that restores its header does that, and so does a user's undo.
 func (t *transaction) isOutdatedUndo(draft *record.Draft, shown *record.Version) (bool, error) {
-	if draft.FirstBase == nil || !draft.IsDataModified || !isPartialWrite(draft) || !namespace.IsLive(shown) ||
+	if draft.FirstBase == nil || !draft.IsDataModified || !conflict.IsPartialWrite(draft) || !namespace.IsLive(shown) ||
 		t.volume.haveSameData(draft.Base, shown) || namespace.IsDisposable(shown.Name, shown) {
 		return false, nil
 	}
@@ -46,9 +48,9 @@ func (t *transaction) hasEqualContent(saved, other *record.Version) (bool, error
 	if !slices.Equal(describeStreams(other.Streams), describeStreams(saved.Streams)) {
 		return false, nil
 	}
-	origin, err := t.getOrigin(&comparison{
-		key:   comparisonKey{savedID: saved.SaveId, newerID: other.SaveId, includesStreams: true},
-		saved: contentPrefix{saved.Content, saved.Content.GetSize()}, newer: contentPrefix{other.Content, other.Content.GetSize()},
+	origin, err := t.staleness.Comparisons.GetOrigin(&comparison.Request{
+		Key:   comparison.Key{SavedID: saved.SaveId, NewerID: other.SaveId, IncludesStreams: true},
+		Saved: comparison.Prefix{Content: saved.Content, Size: saved.Content.GetSize()}, Newer: comparison.Prefix{Content: other.Content, Size: other.Content.GetSize()},
 	})
 	return origin == conflict.OriginNewer, err
 }

@@ -8,6 +8,7 @@ import (
 	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/openfile"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/filesystem/statecodec"
 )
 
@@ -91,7 +92,7 @@ func (c *commit) reportSkippedWrites() error {
 		return nil
 	}
 	return b.updateAttached(func(t *transaction, directoryID uint64) error {
-		t.addNotice(conflict.NoticeVersion, replacement{client: s.client, directoryID: directoryID, version: head})
+		t.addNotice(conflict.NoticeVersion, staleness.Replacement{Client: s.client, DirectoryID: directoryID, Version: head})
 		t.onCommit(func() {
 			b.node.mu.Lock()
 			defer b.node.mu.Unlock()

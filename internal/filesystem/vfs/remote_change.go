@@ -55,7 +55,7 @@ func (h *fileHandle) RecordDeleteRequest(isStream bool) {
 	for _, other := range h.node.handles {
 		if changes := &other.record.remoteChanges; !isStream {
 			changes.CancelsFileDelete = false
-		} else if isSameName(other.stream, h.stream) {
+		} else if namespace.IsSameName(other.stream, h.stream) {
 			changes.CancelsStreamDelete = false
 		}
 	}

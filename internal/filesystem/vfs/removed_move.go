@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -115,7 +116,7 @@ type movedTreeRestore struct {
 }
 
 func (r movedTreeRestore) restoreDirectory(directoryID uint64) error {
-	v, startTime := r.volume, r.report.Time-int64(maxReplacementDelay)
+	v, startTime := r.volume, r.report.Time-int64(localstate.MaxReplacementDelay)
 	isByRemover := func(tombstone *record.Version) bool {
 		return tombstone.User == r.report.User && tombstone.SaveTime <= r.report.Time && tombstone.Site != v.config.Replica.Site()
 	}

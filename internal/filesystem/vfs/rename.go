@@ -4,19 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
-
-// tunnelInterval is how long a removed file passes its creation time on to the next file at its
-// name. NTFS does so, because applications save by replacing the file.
-const tunnelInterval = 15 * time.Second
 
 func (h *fileHandle) Rename(ctx context.Context, newPath string, replace bool) error {
 	if err := validatePath(newPath); err != nil {
@@ -97,7 +93,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	if namespace.IsDeletedName(target.name) {
 		err = t.protectFromDelete(h.client, sourceKey, source)
 	} else if savestep.IsBackupRename(sourceKey, target.key) || source.IsPending && savestep.IsRenameAside(t, sourceKey, target.key) {
-		err = t.protectFromSaveStep(h.client, sourceKey, source)
+		err = t.staleness.JudgeSaveStep(h.client, sourceKey, source)
 	}
 	if err != nil {
 		return err
@@ -111,7 +107,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 		if version.Metadata.ChangeTime = namespace.ConvertToFileTime(version.SaveTime); target.key == sourceKey {
 			version.Metadata.ChangeTime = toFileTime(v.now())
 		}
-		if predecessor := v.findPredecessor(target.shown.Version); predecessor != nil {
+		if predecessor := v.localState.FindPredecessor(target.shown.Version); predecessor != nil {
 			version.Metadata.CreationTime = predecessor.Metadata.GetCreationTime() // It is staged, not yet shared.
 		}
 		return version, nil
@@ -120,7 +116,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	if target.key == sourceKey {
 		_, err = rename()
 	} else {
-		save := overwrite{client: h.client, key: target.key, shown: target.shown, spelling: target.spelling, incoming: source.Version, sourceKey: sourceKey}
+		save := staleness.Save{Client: h.client, Key: target.key, Shown: target.shown, Spelling: target.spelling, Incoming: source.Version, SourceKey: sourceKey}
 		renamed, err = t.overwrite(save, rename)
 		if replaced := v.findShownFile(target.key, target.shown.Version); err == nil && replaced != nil {
 			_, err = t.detachNode(h.client, replaced, target.shown.Version)
@@ -149,7 +145,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 		t.assignName(file, target.key, renamed.Version)
 		err = t.recordRemoval(h.client, sourceKey, source, savestep.IsRenameAside(t, sourceKey, target.key))
 	}
-	return errors.Join(err, t.releaseLock(h.client, sourceKey))
+	return errors.Join(err, t.staleness.ReleaseLock(h.client, sourceKey))
 }
 
 // movedAsideState is the name from which client has moved an open file.
@@ -200,7 +196,7 @@ func (t *transaction) protectMovedAsideSave(file *node, version *record.Version)
 	if err := t.RequireScope(t.ResolveDirectoryID(moved.directoryID)); err != nil {
 		return err
 	}
-	return t.keepUnmerged(replacement{client: moved.client, directoryID: moved.directoryID, version: saved, kind: replacesEarlier})
+	return t.keepUnmerged(staleness.Replacement{Client: moved.client, DirectoryID: moved.directoryID, Version: saved, Kind: staleness.ReplacesEarlier})
 }
 
 // protectSaveAtClose is protectMovedAsideSave after the close of a handle that has written, since the node may end before
@@ -220,16 +216,8 @@ func (h *fileHandle) protectSaveAtClose(ctx context.Context) error {
 	})
 }
 
-// findPredecessor returns the file whose creation time a rename onto its name inherits, or nil.
-func (v *Volume) findPredecessor(shown *record.Version) *record.Version {
-	if shown.GetIsTombstone() && v.getAge(shown.SaveTime).Abs() > tunnelInterval {
-		return nil
-	}
-	return namespace.GetLastLive(shown)
-}
-
 // followRename points the node's handles and copies of source at the version under the new name.
-func (v *Volume) followRename(file *node, source *record.Version, renamed *localstate.Snapshot, spelling pathSpelling) {
+func (v *Volume) followRename(file *node, source *record.Version, renamed *localstate.Snapshot, spelling namespace.PathSpelling) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	for _, handle := range file.handles {
@@ -341,5 +329,5 @@ func (t *transaction) removeFile(h *fileHandle) (needsSync bool, err error) {
 	if needsSync, err = t.detachNode(h.client, file, shown.Version); err != nil {
 		return false, err
 	}
-	return needsSync || hasVersion, t.releaseLock(h.client, key)
+	return needsSync || hasVersion, t.staleness.ReleaseLock(h.client, key)
 }

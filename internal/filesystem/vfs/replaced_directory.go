@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
-	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
-	"sitefs/internal/platform"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
@@ -21,126 +19,11 @@ import (
 // replacedPageSize is how many names protectReplacedTree lists per hold of the locks.
 const replacedPageSize = 256
 
-// maxReplacementDelay is how soon a renamed directory must get a successor to count as replaced and not as kept.
-const maxReplacementDelay = time.Hour
-
 // recordVacatedName runs when client renames or removes directory.
 func (t *transaction) recordVacatedName(client Client, directory *record.Directory) {
 	t.PutRecord(localstate.MakeVacatedKey(namespace.GetDirectoryKey(directory), client), &record.VacatedName{
 		Time: t.volume.now().UnixNano(), DirectoryId: directory.Id, Position: t.Position(), ClientGuid: client.GUID[:], EarlySaveIds: t.ListEarlySaveIDsBeneath(directory.Id),
 	})
-}
-
-// wasTakenFromPath reports whether the last live version of shown was in the directory when that left its path,
-// and the user has deleted it or may be about to. LocalSaveTime is that of its snapshot.
-func (v *Volume) wasTakenFromPath(shown replica.Node, localSaveTime int64, vacated *record.VacatedName) bool {
-	// The clock of another site may be ahead, which also raises the times of later changes. A local save has no feed position yet.
-	saveTime := namespace.GetLastLive(shown.Version).SaveTime
-	hadArrived := wasShownAt(shown, vacated.Position, vacated.EarlySaveIds) || cmp.Or(localSaveTime, saveTime) <= vacated.Time
-	if shown.IsLive() {
-		return hadArrived && v.getAge(vacated.Time) <= maxReplacementDelay
-	}
-	isTimeRaised := time.Duration(shown.Version.SaveTime-saveTime) < time.Microsecond
-	return isTimeRaised || time.Duration(shown.Version.SaveTime-vacated.Time) <= maxReplacementDelay
-}
-
-// wasShownAt reports whether shown had arrived when the view had the feed position and the early outcomes of earlySaveIDs.
-func wasShownAt(shown replica.Node, position uint64, earlySaveIDs []uint64) bool {
-	return shown.Sequence != 0 && shown.Sequence <= position || slices.Contains(earlySaveIDs, shown.Version.SaveId)
-}
-
-// protectReplacedPath judges a device's first save of a name against the files that it has taken from that
-// path together with their directory.
-func (t *transaction) protectReplacedPath(save overwrite) error {
-	if save.key.DirectoryID == namespace.RootID || !isSharedWithSites(save.key) || save.draft != nil && !save.draft.IsDataModified {
-		return nil
-	}
-	if own, err := t.GetLocal(localstate.MakeLoadKey(save.key, save.client)); len(own) > 0 || err != nil {
-		return err
-	}
-	former, err := localstate.ListVacatedDirectories(t.View, save.client, save.key.DirectoryID)
-	if len(former) == 0 {
-		return err
-	}
-	return t.protectFormerFiles(save, former, localstate.ListPathHashes(t.View, save.key.DirectoryID))
-}
-
-// protectFormerFiles makes conflict copies beside save of the files with its name in former that it does not
-// build on. pathHashes are those of the path that those directories had.
-func (t *transaction) protectFormerFiles(save overwrite, former []*record.VacatedName, pathHashes []uint64) error {
-	v, client := t.volume, save.client
-	for _, vacated := range former {
-		key := namespace.Key{DirectoryID: t.ResolveDirectoryID(vacated.DirectoryId), Name: save.key.Name}
-		shown, err := t.Lookup(key)
-		if err != nil {
-			return err
-		}
-		version := conflict.GetReplaced(shown.Version, t.NewAuthor(client.User, client.GUID))
-		isOwnData := version == nil
-		if isOwnData {
-			version = v.findRemovedOwnData(shown.Version, client)
-		}
-		if version == nil || key == save.key || v.haveSameData(version, save.incoming) {
-			continue
-		}
-		state, err := localstate.GetNameState(t.View, key)
-		if err != nil {
-			return err
-		}
-		check := saveCheck{overwrite: overwrite{client: client, key: key, incoming: save.incoming}, replaced: v.localState.NewSnapshot(state, shown)}
-		if !v.wasTakenFromPath(shown, check.replaced.LocalSaveTime, vacated) {
-			continue
-		}
-		candidates, err := v.listPathCandidates(t.View, key, pathHashes, client, version)
-		// If the device has had the version at this path, its records of the files that followed there say nothing against that.
-		hasVersion := func(c conflict.Candidate) bool {
-			return c.IsSameDevice && c.IsSameSite && c.NamesCurrentVersion && c.Record.PathHash == pathHashes[0]
-		}
-		if slices.ContainsFunc(candidates, hasVersion) {
-			candidates = slices.DeleteFunc(candidates, func(c conflict.Candidate) bool {
-				return !c.NamesCurrentVersion && c.IsSameSite && c.Record.SaveTime > version.SaveTime
-			})
-		}
-		if err == nil {
-			check.found, err = v.selectRecord(t.View, candidates, client, check.replaced)
-		}
-		if err == nil && (!isOwnData || v.mayLackOwnData(check.found, version, client)) {
-			check.evidence.IsLiveElsewhere = shown.IsLive()
-			err = t.judgeFormerFile(save.key, &check)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// judgeFormerFile carries out the decision on check beside key, which has the path that its replaced version had.
-func (t *transaction) judgeFormerFile(key namespace.Key, check *saveCheck) error {
-	version := check.replaced.Version
-	check.evidence.WasJudged = check.found.hasMovedAside(version)
-	if err := t.judgeReplacement(check); err != nil {
-		return err
-	}
-	isContained := check.found.state == conflict.RecordOther && check.Decision == conflict.Decision{}
-	if check.Verdict == conflict.VerdictDiverged || isContained { // The delete of the former file, which may follow, needs no copy.
-		judged := keepEvidence(newLoadRecord(version), check.found, check.Verdict)
-		judged.IsRenamedAside, judged.Time = true, t.volume.now().UnixNano()
-		t.PutRecord(localstate.MakeLoadKey(check.key, check.client), judged)
-	}
-	if check.Verdict == conflict.VerdictDiverged {
-		return t.applyDecision(check.Decision, replacement{client: check.client, directoryID: key.DirectoryID, version: version})
-	}
-	if check.Deferred == conflict.VerdictDiverged { // The user may be keeping the directory, or may be about to delete it.
-		kept := keepEvidence(newLoadRecord(version), check.found, check.Deferred)
-		kept.DeferredVerdict, kept.Time = uint32(check.Deferred), t.volume.now().UnixNano()
-		kept.ReplacedAt = &record.FileName{DirectoryId: key.DirectoryID, Name: version.Name}
-		t.PutRecord(localstate.MakeLoadKey(check.key, check.client), kept)
-	} else if !check.evidence.IsLiveElsewhere || check.found.state != conflict.RecordNone { // Otherwise its delete schedules the review.
-		check.key = key
-		t.scheduleReview(check, platform.NewID(t.volume.config.Runtime)) // The save may have other reviews.
-	}
-	return t.applyDecision(check.Decision, replacement{client: check.client, directoryID: key.DirectoryID, version: version})
 }
 
 // protectReplacedTree runs before client renames the directory with directoryID to newPath.
@@ -173,12 +56,12 @@ func (v *Volume) protectReplacedSubtree(ctx context.Context, client Client, dire
 		if child.Directory != nil {
 			return v.protectReplacedSubtree(ctx, client, child.Directory.Id, parentID, append([]string{namespace.FoldName(child.Directory.Name)}, names...))
 		}
-		save := overwrite{client: client, key: namespace.NewKey(directoryID, child.Version.Name), incoming: child.Version}
-		return v.repeatWithComparison(ctx, update, func(t *transaction) error { return t.protectFormerFiles(save, former, pathHashes) })
+		save := staleness.Save{Client: client, Key: namespace.NewKey(directoryID, child.Version.Name), Incoming: child.Version}
+		return v.repeatWithComparison(ctx, update, func(t *transaction) error { return t.staleness.JudgeFormerFiles(save, former, pathHashes) })
 	})
 	for _, vacated := range former {
 		err = errors.Join(err, v.visitChildren(vacated.DirectoryId, func(child replica.Node) error {
-			if child.Directory != nil || child.Version.ConflictOf == "" || !v.wasTakenFromPath(child, 0, vacated) {
+			if child.Directory != nil || child.Version.ConflictOf == "" || !v.localState.WasTakenFromPath(child, 0, vacated) {
 				return nil
 			}
 			return update(func(t *transaction) error {
@@ -207,8 +90,8 @@ func (t *transaction) carryConflictCopy(client Client, key namespace.Key, direct
 	copied := namespace.CopyVersion(shown.Version)
 	existing, existingErr := t.Lookup(namespace.NewKey(directoryID, copied.Name))
 	original, originalErr := t.Lookup(namespace.NewKey(directoryID, copied.ConflictOf))
-	found, err := t.volume.findOwnRecord(t.View, key, client, copied)
-	if err = errors.Join(err, existingErr, originalErr); err != nil || !original.IsLive() || found.state.HasVersion() || t.volume.haveSameData(existing.Version, copied) {
+	found, err := t.volume.staleness.FindOwnRecord(t.View, key, client, copied)
+	if err = errors.Join(err, existingErr, originalErr); err != nil || !original.IsLive() || found.State.HasVersion() || t.volume.haveSameData(existing.Version, copied) {
 		return err
 	}
 	copied.Name = copied.ConflictOf

@@ -12,7 +12,7 @@ import (
 	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
-	"sitefs/internal/platform"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
@@ -34,7 +34,7 @@ func (v *Volume) indexRenamedTree(client Client, directoryID uint64) {
 			if children, err = t.List(id, "", maxIndexedEntryCount-entryCount); err != nil {
 				return err
 			}
-			return errors.Join(t.AddDevicePath(localstate.ListPathHashes(t.View, id), client, id), t.resendMemberRecords(client, id, children))
+			return errors.Join(t.AddDevicePath(localstate.ListPathHashes(t.View, id), client, id), t.staleness.ResendRecords(client, id, children))
 		})
 		for _, child := range children {
 			if entryCount++; child.Directory != nil {
@@ -42,23 +42,6 @@ func (v *Volume) indexRenamedTree(client Client, directoryID uint64) {
 			}
 		}
 	}
-}
-
-// resendMemberRecords tells other sites the new path of the device's records of children.
-func (t *transaction) resendMemberRecords(client Client, directoryID uint64, children []replica.Node) error {
-	for _, child := range children {
-		key := namespace.NewKey(directoryID, child.Version.GetName())
-		own, err := localstate.Get[record.LoadRecord](t.View, localstate.MakeLoadKey(key, client))
-		if err != nil {
-			return err
-		}
-		if own != nil && isSharedWithSites(key) {
-			own.Time++ // A site imports only a later record.
-			located := locateRecord(t.View, key, client, own)
-			t.onCommit(func() { t.volume.config.Loads.Add(client.User, located) })
-		}
-	}
-	return nil
 }
 
 // hasUsedEarlierDirectory reports whether the device has used the path of directoryID, or else that of the tree that found has replaced,
@@ -134,7 +117,7 @@ func (t *transaction) protectReplacedMember(client Client, key namespace.Key, sh
 		return false, nil
 	}
 	found, change, err := findReplacedAncestor(t.View, key.DirectoryID, func(change *record.DirectoryChange) bool {
-		hadArrived := wasShownAt(shown, change.MovePosition, change.EarlySaveIds)
+		hadArrived := localstate.WasShownAt(shown, change.MovePosition, change.EarlySaveIds)
 		return change.Client.GetUser() == client.User && (hadArrived || time.Duration(shown.Version.SaveTime-change.MoveTime) <= savestep.GapTimeout)
 	})
 	if found == nil {
@@ -149,7 +132,7 @@ func (t *transaction) protectReplacedMember(client Client, key namespace.Key, sh
 	if isSingleFile, err := t.deletesSingleFile(client, key, shown, found, change); isSingleFile || err != nil {
 		return false, err
 	}
-	isKept := v.getAge(change.MoveTime) > maxReplacementDelay && !shown.ArrivedRecently
+	isKept := v.getAge(change.MoveTime) > localstate.MaxReplacementDelay && !shown.ArrivedRecently
 	return true, t.judgeMember(replacedMember{client: client, key: key, shown: shown, successor: found, mayBeDeliberate: isKept, isComplete: change.IsSwapped})
 }
 
@@ -187,8 +170,8 @@ func (t *transaction) deletesSingleFile(client Client, key namespace.Key, shown 
 	if temporaryKey, exists := v.findTemporaryFile(client, key.DirectoryID); exists && temporaryKey != key {
 		return true, nil
 	}
-	own, err := v.findOwnRecord(t.View, key, client, version)
-	wasReadAfterMove := own.state.HasVersion() && own.Record.GetTime() > change.MoveTime
+	own, err := v.staleness.FindOwnRecord(t.View, key, client, version)
+	wasReadAfterMove := own.State.HasVersion() && own.Record.GetTime() > change.MoveTime
 	return version.ConflictOf != "" && (wasReadAfterMove || !shown.ArrivedRecently), err // protectDeletedCopies judges an unread one.
 }
 
@@ -214,11 +197,11 @@ func (v *Volume) protectDeletedCopies(client Client, directoryID uint64) error {
 			if err = errors.Join(err, lookupErr); err != nil || found == nil || shown.Version.GetSaveId() != tombstone.Version.SaveId {
 				return err
 			}
-			own, err := v.findOwnRecord(t.View, key, client, shown.Version.Replaced)
-			if err != nil || own.state.HasVersion() && own.Record.GetTime() > change.MoveTime {
+			own, err := v.staleness.FindOwnRecord(t.View, key, client, shown.Version.Replaced)
+			if err != nil || own.State.HasVersion() && own.Record.GetTime() > change.MoveTime {
 				return err
 			}
-			mayBeDeliberate := v.getAge(change.MoveTime) > maxReplacementDelay || v.getAge(shown.Version.SaveTime) > savestep.SlowStepTimeout
+			mayBeDeliberate := v.getAge(change.MoveTime) > localstate.MaxReplacementDelay || v.getAge(shown.Version.SaveTime) > savestep.SlowStepTimeout
 			return t.judgeMember(replacedMember{client: client, key: key, shown: shown, successor: found, mayBeDeliberate: mayBeDeliberate, isComplete: change.IsSwapped})
 		})
 	})
@@ -281,7 +264,7 @@ func (v *Volume) protectDeletedTree(client Client, directoryID uint64, isComplet
 			return err
 		}
 		change, err := getDirectoryChange(view, vacated.DirectoryId)
-		if !change.GetIsRemoved() || v.getAge(vacated.Time) > maxReplacementDelay {
+		if !change.GetIsRemoved() || v.getAge(vacated.Time) > localstate.MaxReplacementDelay {
 			vacated = nil
 		}
 		return err
@@ -290,7 +273,7 @@ func (v *Volume) protectDeletedTree(client Client, directoryID uint64, isComplet
 		return err
 	}
 	return v.visitDeletedTree(client, vacated.DirectoryId, vacated.Time-int64(savestep.AbandonTimeout), func(deletedKey namespace.Key, tombstone replica.Node) error {
-		if isOwnSave(tombstone.Version.Replaced, client, nil) {
+		if localstate.IsOwnSave(tombstone.Version.Replaced, client, nil) {
 			return nil
 		}
 		return v.updateIn(directoryID, func(t *transaction) error {
@@ -299,7 +282,7 @@ func (v *Volume) protectDeletedTree(client Client, directoryID uint64, isComplet
 			if err = errors.Join(err, lookupErr); err != nil || found == nil || shown.Version.GetSaveId() != tombstone.Version.SaveId {
 				return err
 			}
-			if member, err := found.lookUpMember(t.View, deletedKey.Name); err != nil || member != nil { // protectFormerFiles has judged it.
+			if member, err := found.lookUpMember(t.View, deletedKey.Name); err != nil || member != nil { // JudgeFormerFiles has judged it.
 				return err
 			}
 			// A user who has resolved a conflict has deleted its copy before the save.
@@ -322,17 +305,11 @@ func (t *transaction) judgeMember(deleted replacedMember) error {
 	if dropsStream = dropsStream && (version.User != client.User || version.Site != v.config.Replica.Site()); isKept && !dropsStream {
 		return nil
 	}
-	check := saveCheck{overwrite: overwrite{client: client, key: namespace.NewKey(found.id, version.Name), incoming: member}, replaced: v.localState.NewSnapshot(state, deleted.shown)}
-	candidates, err := v.listPathCandidates(t.View, deleted.key, localstate.ListPathHashes(t.View, found.parentID, found.names...), client, version)
-	if err == nil { // The records of the save itself, and of later ones, say nothing about what it has replaced.
-		candidates = slices.DeleteFunc(candidates, func(c conflict.Candidate) bool {
-			return member != nil && c.Record.SaveId == member.SaveId || !c.NamesCurrentVersion && c.Record.SaveTime > version.SaveTime
-		})
-		check.found, err = v.selectRecord(t.View, candidates, client, check.replaced)
-	}
+	save := staleness.Save{Client: client, Key: namespace.NewKey(found.id, version.Name), Incoming: member}
+	check, err := t.staleness.CheckMember(save, deleted.key, v.localState.NewSnapshot(state, deleted.shown), localstate.ListPathHashes(t.View, found.parentID, found.names...))
 	// An application may read a conflict copy with the other files, and does not save it.
 	isDroppedCopy := version.ConflictOf != "" && !deleted.mayBeDeliberate
-	isKnown := check.found.state.HasVersion() || check.found.hasMovedAside(version) || localstate.IsWrittenBy(version, client) && version.ConflictOf == "" && member != nil
+	isKnown := check.Found.State.HasVersion() || check.Found.HasMovedAside(version) || localstate.IsWrittenBy(version, client) && version.ConflictOf == "" && member != nil
 	if err == nil && isKnown && member == nil {
 		isKnown, err = v.hasUsedAsMember(t.View, client, deleted.key.DirectoryID, found)
 	}
@@ -340,14 +317,14 @@ func (t *transaction) judgeMember(deleted replacedMember) error {
 		return err
 	}
 	if isKept || isKnown && !isDroppedCopy {
-		if !dropsStream || check.found.Record == nil || check.found.Record.SaveId == version.SaveId {
+		if !dropsStream || check.Found.Record == nil || check.Found.Record.SaveId == version.SaveId {
 			return nil
 		}
 		carried, err := t.prepareCarriedVersion(deleted.key.DirectoryID, version) // Its stream was written after the device's load.
 		if err = errors.Join(err, t.RequireScope(found.id)); err != nil {
 			return err
 		}
-		return t.applyInSuccessor(decideCollision(carried, deleted.mayBeDeliberate), found, replacement{client, deleted.key.DirectoryID, carried, replacesStream})
+		return t.applyInSuccessor(conflict.DecideCollision(carried, deleted.mayBeDeliberate), found, staleness.Replacement{Client: client, DirectoryID: deleted.key.DirectoryID, Version: carried, Kind: staleness.ReplacesStream})
 	}
 	isEarlierUsed, useErr := v.hasUsedEarlierDirectory(t.View, client, deleted.key.DirectoryID, found)
 	carried, err := t.prepareCarriedVersion(deleted.key.DirectoryID, version)
@@ -355,24 +332,23 @@ func (t *transaction) judgeMember(deleted replacedMember) error {
 		return err
 	}
 	hasEarlierPackage := deleted.isComplete && !deleted.mayBeDeliberate && isEarlierUsed
-	isStale := check.found.state != conflict.RecordNone || hasEarlierPackage || version.ConflictOf != "" || check.replaced.IsRecentArrival
+	isStale := check.Found.State != conflict.RecordNone || hasEarlierPackage || version.ConflictOf != "" || check.Replaced.IsRecentArrival
 	if !isStale && member == nil {
 		if isAdded, err := t.countAddedMember(deleted, isEarlierUsed); err != nil {
 			return err
 		} else if isAdded {
-			return t.applyInSuccessor(decideCollision(carried, false), found, replacement{client: client, directoryID: deleted.key.DirectoryID, version: carried})
+			return t.applyInSuccessor(conflict.DecideCollision(carried, false), found, staleness.Replacement{Client: client, DirectoryID: deleted.key.DirectoryID, Version: carried})
 		}
 	}
 	if !isStale && (member == nil || deleted.mayBeDeliberate) {
 		return t.reportUnreadTree(client, found, deleted.key.DirectoryID, version)
 	}
-	check.evidence.Name = conflict.ClassifyName(version.Name, version)
 	// However long the directory was kept, the device has saved an edit of an earlier version in this file's place.
-	hasStaleSave := check.found.state == conflict.RecordOther && member != nil && localstate.IsWrittenBy(member, client)
-	if check.Decision = decideCollision(carried, deleted.mayBeDeliberate && !hasStaleSave || !isStale); !isStale {
-		t.scheduleReview(&check, platform.NewID(v.config.Runtime)) // The device may have loaded the package in another office.
+	hasStaleSave := check.Found.State == conflict.RecordOther && member != nil && localstate.IsWrittenBy(member, client)
+	if check.Decision = conflict.DecideCollision(carried, deleted.mayBeDeliberate && !hasStaleSave || !isStale); !isStale {
+		t.staleness.ScheduleMemberRecheck(check) // The device may have loaded the package in another office.
 	}
-	return t.applyInSuccessor(check.Decision, found, replacement{client: client, directoryID: deleted.key.DirectoryID, version: carried})
+	return t.applyInSuccessor(check.Decision, found, staleness.Replacement{Client: client, DirectoryID: deleted.key.DirectoryID, Version: carried})
 }
 
 // countAddedMember reports whether deleted, of which its device has no record, was added to a package after the device loaded that.
@@ -399,9 +375,9 @@ func (t *transaction) countAddedMember(deleted replacedMember, isEarlierUsed boo
 }
 
 // applyInSuccessor applies decision to replaced in found. A notice stays in replaced.directoryID if found lacks that path.
-func (t *transaction) applyInSuccessor(decision conflict.Decision, found *successor, replaced replacement) error {
+func (t *transaction) applyInSuccessor(decision conflict.Decision, found *successor, replaced staleness.Replacement) error {
 	if found.isExact || decision.Verdict == conflict.VerdictDiverged {
-		replaced.directoryID = found.id
+		replaced.DirectoryID = found.id
 	}
 	return t.applyDecision(decision, replaced)
 }
@@ -419,7 +395,7 @@ func (t *transaction) reportUnreadTree(client Client, found *successor, director
 	}
 	t.putDirectoryChange(found.formerRootID, change)
 	if change.NoticeCount < maxTreeNoticeCount {
-		return t.applyInSuccessor(decideCollision(version, true), found, replacement{client: client, directoryID: directoryID, version: version})
+		return t.applyInSuccessor(conflict.DecideCollision(version, true), found, staleness.Replacement{Client: client, DirectoryID: directoryID, Version: version})
 	}
 	if found.isExact {
 		directoryID = found.id

@@ -9,6 +9,7 @@ import (
 	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
@@ -140,13 +141,13 @@ func (t *transaction) saveFile(draft *record.Draft) (base *localstate.Snapshot, 
 	}
 	if _, isOrphan := t.volume.recovery.orphanedSaveIDs.Load(version.SaveId); isOrphan && t.volume.isDraftReplaced(shown, draft) {
 		version.Site = t.volume.config.Replica.Site()
-		return &localstate.Snapshot{Version: version, IsConflictCopy: true}, t.keepUnmerged(replacement{localstate.DecodeClient(draft.Client), key.DirectoryID, version, replacesState})
+		return &localstate.Snapshot{Version: version, IsConflictCopy: true}, t.keepUnmerged(staleness.Replacement{Client: localstate.DecodeClient(draft.Client), DirectoryID: key.DirectoryID, Version: version, Kind: staleness.ReplacesState})
 	}
 	if isUndo, err := t.isOutdatedUndo(draft, shown.Version); err != nil {
 		return nil, err
 	} else if isUndo { // The other edit keeps the name.
 		version.Site = t.volume.config.Replica.Site()
-		return &localstate.Snapshot{Version: version, IsConflictCopy: true}, t.keepUnmerged(replacement{client: localstate.DecodeClient(draft.Client), directoryID: key.DirectoryID, version: version})
+		return &localstate.Snapshot{Version: version, IsConflictCopy: true}, t.keepUnmerged(staleness.Replacement{Client: localstate.DecodeClient(draft.Client), DirectoryID: key.DirectoryID, Version: version})
 	}
 	var opened *record.Version
 	if !draft.IsNew {
@@ -165,10 +166,10 @@ func (t *transaction) saveFile(draft *record.Draft) (base *localstate.Snapshot, 
 			return &localstate.Snapshot{Version: version}, err
 		}
 	}
-	save := overwrite{client: localstate.DecodeClient(draft.Client), key: key, shown: shown, incoming: merged, draft: draft}
-	save.spelling = t.volume.findFile(key).getWriterSpelling()
+	save := staleness.Save{Client: localstate.DecodeClient(draft.Client), Key: key, Shown: shown, Incoming: merged, Draft: draft}
+	save.Spelling = t.volume.findFile(key).getWriterSpelling()
 	base, err = t.overwrite(save, func() (*record.Version, error) {
-		saved, err := t.SaveEdit(key.DirectoryID, merged, opened, t.NewAuthor(save.client.User, save.client.GUID))
+		saved, err := t.SaveEdit(key.DirectoryID, merged, opened, t.NewAuthor(save.Client.User, save.Client.GUID))
 		t.RecordDraftOrigin(saved, draft, t.isRecovery)
 		t.markSaveByFormerPath(key, saved)
 		if err == nil {

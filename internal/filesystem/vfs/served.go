@@ -66,7 +66,7 @@ func (h *fileHandle) recordUse(ctx context.Context, s *selection) {
 	}
 	if namespace.IsEphemeral(s.Key.Name) {
 		if s.options.Write {
-			h.updateRecords(func(t *transaction) error { return t.takeLock(h.client, s.Key, false) })
+			h.updateRecords(func(t *transaction) error { return t.staleness.TakeLock(h.client, s.Key, false) })
 		}
 		return
 	}

@@ -5,7 +5,9 @@ import (
 	"maps"
 	"slices"
 
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/record"
 )
@@ -37,7 +39,7 @@ type openStream struct {
 	loadedRevisions map[cache.Writer]openfile.Revision
 	// unloadedBases has the version that each device has overwritten unseen, until a commit judges that. It changes
 	// under both locks of the node.
-	unloadedBases map[cache.Writer]unloadedBase
+	unloadedBases map[cache.Writer]staleness.UnloadedBase
 	// copyLineIDs has the line ID of the last version of each conflict copy.
 	copyLineIDs map[openfile.CopyID]uint64
 }
@@ -109,7 +111,7 @@ func (s *session) recordLock() {
 // findStream may return nil.
 func (b *branch) findStream(name string) *openStream {
 	for _, stream := range b.streams {
-		if isSameName(stream.name, name) {
+		if namespace.IsSameName(stream.name, name) {
 			return stream
 		}
 	}

@@ -181,7 +181,7 @@ func (r *reopening) openHandles(view *replica.View, resumable []*recoveredHandle
 	return err
 }
 
-// restoreAliases lets haveSameData recognize the local content of a recorded version after a rename, which changes its save ID
+// restoreAliases lets HaveSameData recognize the local content of a recorded version after a rename, which changes its save ID
 // and data ID.
 func (r *reopening) restoreAliases(resumable []*recoveredHandle) {
 	restoreAlias := func(recorded *record.Version) {

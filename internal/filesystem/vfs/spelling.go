@@ -2,8 +2,6 @@ package vfs
 
 import (
 	"bytes"
-	"cmp"
-	"hash/crc64"
 	"slices"
 	"strings"
 
@@ -181,53 +179,10 @@ func (v *Volume) getListedName(view *replica.View, parentID uint64, storedName s
 	}
 }
 
-// pathSpelling holds hashes of a path as a client spelled it and as it is stored. They differ if Windows
-// would take these for two paths. Both are 0 for an ASCII path, which has no such other spelling.
-type pathSpelling struct {
-	requested, stored uint64
-	// recorded is requested without the directories that were spelled as stored, so that it outlasts their renames.
-	// respelled covers only the names that were not.
-	recorded, respelled uint64
-	// storedNames has a bit for the hash of each stored name, and respelledNames for those that the client spelled otherwise.
-	storedNames, respelledNames uint64
-}
-
-// addName extends the path by name, which resolved to found.
-func (s *pathSpelling) addName(name string, found child) {
-	if s.recorded = s.respelled; namespace.IsASCII(name) {
-		return
-	}
-	table, storedName := crc64.MakeTable(crc64.ECMA), namespace.ParseVariantName(cmp.Or(found.storedName, found.name))
-	requested, stored := namespace.FoldLikeWindows(namespace.ParseVariantName(name))+"/", namespace.FoldLikeWindows(storedName)+"/"
-	s.requested, s.stored = crc64.Update(s.requested, table, []byte(requested)), crc64.Update(s.stored, table, []byte(stored))
-	nameBit := uint64(1) << (crc64.Checksum([]byte(namespace.FoldName(storedName)), table) % 64)
-	s.storedNames |= nameBit
-	if s.recorded = crc64.Update(s.respelled, table, []byte(requested)); requested != stored {
-		s.respelled, s.respelledNames = s.recorded, s.respelledNames|nameBit
-	}
-}
-
-// replacesOtherSpelling reports whether a save replaces content that the client has not loaded and that
-// was written through another spelling.
-func (v *Volume) replacesOtherSpelling(check *saveCheck) bool {
-	if check.spelling.requested == 0 || check.shown.Version.GetIsRenamed() || namespace.IsEphemeral(check.key.Name) {
-		return false
-	}
-	replaced := v.findPredecessor(check.shown.Version) // Some tools delete a file before they write it.
-	losesData := replaced != nil && !v.haveSameData(replaced, check.incoming)
-	isOtherSpelling := check.spelling.requested != check.spelling.stored
-	respelledNames := check.found.Record.GetRespelledNames()
-	wereRenamed := respelledNames != 0 && respelledNames&check.spelling.storedNames == 0
-	if hash := check.found.Record.GetSpellingHash(); hash != 0 && !wereRenamed { // Earlier releases recorded requested.
-		isOtherSpelling = hash != check.spelling.recorded && hash != check.spelling.requested
-	}
-	return losesData && isOtherSpelling && !check.found.hasLoadedFile()
-}
-
 // getWriterSpelling returns the spelling of the handle that last wrote the file, which may be nil.
-func (n *node) getWriterSpelling() pathSpelling {
+func (n *node) getWriterSpelling() namespace.PathSpelling {
 	if n == nil {
-		return pathSpelling{}
+		return namespace.PathSpelling{}
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -56,7 +56,7 @@ func (v *Volume) expireRecords(ctx context.Context) error {
 		}
 		for _, err := range []error{
 			expireTable[record.LoadRecord](ctx, v, localstate.LoadTable, 0),
-			expireTable[record.LoadRecord](ctx, v, localstate.ExpiredLoadTable, expiredLoadLifetime),
+			expireTable[record.LoadRecord](ctx, v, localstate.ExpiredLoadTable, localstate.ExpiredLoadLifetime),
 			expireTable[record.HeldLock](ctx, v, localstate.LockTable, 0),
 			expireTable[record.NameState](ctx, v, localstate.NameTable, 0),
 			expireTable[record.PathDirectories](ctx, v, localstate.PathTable, localstate.RefreshInterval), // Its time trails those of the load records.
@@ -112,7 +112,7 @@ func expireTable[T any, P interface {
 				}
 				if message, err := localstate.Decode[T, P](key, value); err == nil && v.localState.IsExpired(message.GetTime()+int64(extraLifetime)) {
 					if loaded, isLoadRecord := any(message).(*record.LoadRecord); isLoadRecord && table == localstate.LoadTable {
-						keepErr = t.keepExpiredLoad(key, loaded)
+						keepErr = t.KeepExpiredLoad(key, loaded)
 					}
 					t.PutLocal(key, nil)
 				}
@@ -127,3 +127,5 @@ func expireTable[T any, P interface {
 	}
 	return nil
 }
+
+func (v *Volume) loadLocks() error { return v.read(v.localState.Locks.Load) }

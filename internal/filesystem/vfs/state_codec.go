@@ -9,6 +9,7 @@ import (
 	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/openfile"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/filesystem/statecodec"
 	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/record"
@@ -193,9 +194,9 @@ func (s *openStream) visit(c *statecodec.Codec) {
 		visitWriter(writer, c)
 		revision.Visit(c)
 	})
-	statecodec.Map(c, &s.unloadedBases, compareWriters, func(writer *cache.Writer, base *unloadedBase) {
+	statecodec.Map(c, &s.unloadedBases, compareWriters, func(writer *cache.Writer, base *staleness.UnloadedBase) {
 		visitWriter(writer, c)
-		base.visit(c)
+		visitUnloadedBase(base, c)
 	})
 	statecodec.Map(c, &s.copyLineIDs, cmp.Compare, func(id *openfile.CopyID, lineID *uint64) {
 		statecodec.Integer(c, id)
@@ -203,14 +204,14 @@ func (s *openStream) visit(c *statecodec.Codec) {
 	})
 }
 
-func (base *unloadedBase) visit(c *statecodec.Codec) {
-	visitClient(&base.client, c)
-	statecodec.SharedMessage(c, &base.version)
-	c.Bool(&base.precedesReads)
-	c.Bool(&base.isLocked)
-	c.Bool(&base.mayBeLoaded)
-	visitRanges(c, &base.written)
-	visitRanges(c, &base.unread)
+func visitUnloadedBase(base *staleness.UnloadedBase, c *statecodec.Codec) {
+	visitClient(&base.Client, c)
+	statecodec.SharedMessage(c, &base.Version)
+	c.Bool(&base.PrecedesReads)
+	c.Bool(&base.IsLocked)
+	c.Bool(&base.MayBeLoaded)
+	visitRanges(c, &base.Written)
+	visitRanges(c, &base.Unread)
 }
 
 func (s *session) visit(c *statecodec.Codec) {

@@ -56,10 +56,10 @@ var stateFields = map[string]statefields.Fields{
 		Recorded: "name state sessions startedSessionCount writeID contents loadedRevisions unloadedBases copyLineIDs",
 		Derived:  "branch pendingEffects isWriting isSealing committedBufferID",
 	},
-	"vfs.streamContent": {Recorded: "buffer sealed segment", Derived: "held logID log", Refusing: "err"},
-	"vfs.segment":       {Recorded: "index offset size"},
-	"vfs.unloadedBase":  {Recorded: "replacement precedesReads isLocked mayBeLoaded written unread"},
-	"vfs.replacement":   {Recorded: "client version", Derived: "directoryID kind"},
+	"vfs.streamContent":      {Recorded: "buffer sealed segment", Derived: "held logID log", Refusing: "err"},
+	"vfs.segment":            {Recorded: "index offset size"},
+	"staleness.UnloadedBase": {Recorded: "Replacement PrecedesReads IsLocked MayBeLoaded Written Unread"},
+	"staleness.Replacement":  {Recorded: "Client Version", Derived: "DirectoryID Kind"},
 	"vfs.session": {
 		Recorded: "state client writers times hasEmptied removedStreams isRollbackJournal isUpdateFinished evidence unfinished recoveryID refusalErr",
 		Derived:  "stream handleCount hasPendingLock log",
@@ -92,5 +92,5 @@ var stateFields = map[string]statefields.Fields{
 }
 
 func TestEveryFieldHasRecoveryRule(t *testing.T) {
-	statefields.Check(t, stateFields, []string{"vfs", "openfile", "localstate", "byterange"}, reflect.TypeFor[node]())
+	statefields.Check(t, stateFields, []string{"vfs", "openfile", "staleness", "localstate", "byterange"}, reflect.TypeFor[node]())
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"sitefs/internal/filesystem/byterange"
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/record"
 )
 
@@ -122,7 +123,7 @@ func (h *fileHandle) removeStream(ctx context.Context) error {
 		return err
 	}
 	return h.editStreams(ctx, []string{h.stream}, func(l layout) (layout, error) {
-		return slices.DeleteFunc(l, func(source streamSource) bool { return isSameName(source.stream.Name, h.stream) }), nil
+		return slices.DeleteFunc(l, func(source streamSource) bool { return namespace.IsSameName(source.stream.Name, h.stream) }), nil
 	})
 }
 
@@ -136,7 +137,7 @@ func (h *fileHandle) RenameStream(ctx context.Context, newName string, replace b
 		}
 		h.node.mu.Lock()
 		b, oldName := h.branch, h.stream
-		isTaken := !isSameName(oldName, newName) && b.requireStream(newName) == nil
+		isTaken := !namespace.IsSameName(oldName, newName) && b.requireStream(newName) == nil
 		sessions := slices.DeleteFunc(b.listDirtySessions(), func(s *session) bool { return s.stream != h.session.stream })
 		h.node.mu.Unlock()
 		if isTaken && !replace {
@@ -185,7 +186,7 @@ func (h *fileHandle) followStreamRename(newName string) {
 	defer h.node.mu.Unlock()
 	b, oldName := h.branch, h.stream
 	for _, other := range h.node.handles {
-		sharesStream := oldName != "" && isSameName(other.stream, oldName) && (other.branch == b || other.getSnapshot() == nil)
+		sharesStream := oldName != "" && namespace.IsSameName(other.stream, oldName) && (other.branch == b || other.getSnapshot() == nil)
 		if other != h && !sharesStream {
 			continue
 		}

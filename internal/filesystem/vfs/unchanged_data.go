@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"sitefs/internal/filesystem/byterange"
+	"sitefs/internal/filesystem/comparison"
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
@@ -29,11 +30,6 @@ type headerRead struct {
 	dataID uint64
 	offset int64
 	data   []byte
-}
-
-// isPartialWrite reports whether draft carries the data of its base along.
-func isPartialWrite(draft *record.Draft) bool {
-	return !draft.IsDataModified || draft.RewrittenBase == nil && conflict.KeepsOtherBytes(draft.KeptBytes, namespace.DataSize(draft.Base))
 }
 
 // rememberHeader keeps the first small read of the data with dataID.
@@ -69,7 +65,7 @@ func (b *branch) restoresData(c *commit) bool {
 	}
 	writtenBytes := written.CountBytes()
 	// A larger write must update the load record, unless that names the base already.
-	if writtenBytes > min(size/2, maxStampBytes) && (writtenBytes != size || size > maxAwaitedBytes || !v.hasLoadedBase(b.node, draft)) {
+	if writtenBytes > min(size/2, maxStampBytes) && (writtenBytes != size || size > comparison.MaxAwaitedBytes || !v.hasLoadedBase(b.node, draft)) {
 		return false
 	}
 	for _, r := range written {
@@ -89,8 +85,8 @@ func (v *Volume) hasLoadedBase(file *node, draft *record.Draft) (hasLoaded bool)
 		if err != nil || shown.Version.GetSaveId() != draft.Base.GetSaveId() {
 			return err
 		}
-		found, err := v.findOwnRecord(view, file.getKey(view), localstate.DecodeClient(draft.Client), draft.Base)
-		hasLoaded = found.state == conflict.RecordCurrent
+		found, err := v.staleness.FindOwnRecord(view, file.getKey(view), localstate.DecodeClient(draft.Client), draft.Base)
+		hasLoaded = found.State == conflict.RecordCurrent
 		return err
 	})
 	return hasLoaded
@@ -108,12 +104,5 @@ func (b *branch) repeatsOutdatedData(ctx context.Context, c *commit) bool {
 		isOutdated = err == nil && namespace.IsLive(shown.Version) && !v.haveSameData(draft.Base, shown.Version)
 		return err
 	})
-	return isOutdated && (b.restoresData(c) || v.hasEqualData(ctx, draft.Version, draft.Base))
-}
-
-// hasEqualData is false if the comparison needs the store or exceeds comparisonTimeout.
-func (v *Volume) hasEqualData(ctx context.Context, saved, other *record.Version) bool {
-	ctx, cancel := v.config.Runtime.WithTimeout(ctx, comparisonTimeout)
-	defer cancel()
-	return v.findOrigin(ctx, &comparison{saved: getData(saved), newer: getData(other)}) == conflict.OriginNewer
+	return isOutdated && (b.restoresData(c) || v.contents.HasEqualData(ctx, draft.Version, draft.Base))
 }

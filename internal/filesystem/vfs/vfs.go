@@ -1,5 +1,5 @@
-// Package vfs is the protocol-neutral file system of one site: paths, handles, working copies,
-// load records and change events. A file server adds access checks, share modes, byte-range locks
+// Package vfs is the protocol-neutral file system of one site: paths, handles, working copies
+// and change events. Package staleness judges its saves. A file server adds access checks, share modes, byte-range locks
 // and leases on top, keyed by NodeID.
 //
 // Paths are slash-separated and relative to the volume root, which is "". Names compare by
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"sitefs/internal/filesystem/localstate"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/storage/cache"
 )
 
@@ -26,10 +27,10 @@ var (
 	ErrNotEmpty       = errors.New("directory not empty")
 	ErrInvalidName    = errors.New("invalid name")
 	ErrInvalidMove    = errors.New("directory cannot move into itself")
-	ErrDiskFull       = errors.New("journal full")
+	ErrDiskFull       = staleness.ErrDiskFull
 	ErrTooLarge       = errors.New("file too large")
 	ErrStreamLimit    = fmt.Errorf("%w: limit of named streams", ErrTooLarge)
-	ErrUnavailable    = errors.New("content is not cached and the store is unreachable")
+	ErrUnavailable    = staleness.ErrUnavailable
 	ErrStaleHandle    = errors.New("handle was invalidated by a newer version")
 	ErrIncompleteSave = errors.New("an earlier write of the save was refused or discarded")
 	ErrReadOnly       = errors.New("read-only version")
@@ -72,7 +73,7 @@ type FileSystem interface {
 }
 
 // AnyDescendant follows the path of a directory in a notification that does not say which file changed.
-const AnyDescendant = "/*"
+const AnyDescendant = staleness.AnyDescendant
 
 // Client identifies who reads and saves, for load records and authorship.
 type Client = localstate.Client

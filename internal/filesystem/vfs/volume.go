@@ -5,15 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"sitefs/internal/filesystem/comparison"
 	"sitefs/internal/filesystem/fallback"
 	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/loads"
 	"sitefs/internal/replication/pin"
@@ -96,14 +99,14 @@ type Volume struct {
 	directoryChecks, moveChecks *platform.TimerQueue[uint64]
 
 	localState *localstate.Store
+	contents   *comparison.Comparer
+	staleness  *staleness.Tracker
 	// longNames holds the name that each short name last resolved to.
 	longNames kv.Cache[namespace.Key, string]
 	// appendLimiters outlive the nodes of their names, because a log is opened for each row.
 	appendLimiters kv.Cache[namespace.Key, openfile.AppendLimiter]
 	// lastReaderID starts at the process's start time, in Unix nanoseconds.
 	lastReaderID atomic.Uint64
-	// serverCopies holds the recent server-side copies of versions that their clients have not loaded.
-	serverCopies kv.Cache[copyKey, *serverCopy]
 
 	// tableMu guards the tables of open nodes and node.referenceCount.
 	tableMu     platform.Mutex
@@ -112,11 +115,6 @@ type Volume struct {
 	lastNodeID  NodeID
 
 	events         eventQueue
-	notifications  notificationTimes
-	removals       removalTable
-	visits         visitTable
-	reviews        reviewQueues
-	unpacking      *platform.Semaphore
 	branchTimers   *platform.TimerQueue[*branch]
 	draftsByClient draftIndex
 	// heldDirectoryIDs maps each *branch with a draft to the ID of the directory that is held for it. Only the effects of transactions change it.
@@ -158,16 +156,13 @@ func New(config Config) (*Volume, error) {
 	v := &Volume{
 		config:           config,
 		unrecoveredSaves: platform.NewTimerQueue[interruptedSave](config.Runtime, openfile.IdleInterval),
-		unpacking:        platform.NewSemaphore(config.Runtime, 1),
 		draftsByClient:   draftIndex{branches: map[Client][]*branch{}},
 		deletedFiles:     deletedFileTable{expiries: platform.NewTimerQueue[*deletedFile](config.Runtime, savestep.RecreateTimeout), byKey: map[namespace.Key]*deletedFile{}},
 		background:       platform.NewGroup(config.Runtime),
+		contents:         comparison.NewComparer(config.Runtime, config.Cache),
 		localState:       localstate.NewStore(config.Runtime, config.Replica.Site(), config.GetSplitTime),
 		appendLimiters:   kv.Cache[namespace.Key, openfile.AppendLimiter]{MaxBytes: 1 << 20},
 		longNames:        kv.Cache[namespace.Key, string]{MaxBytes: 1 << 20},
-		removals:         removalTable{expiries: platform.NewTimerQueue[*removal](config.Runtime, savestep.GapTimeout)},
-		visits:           visitTable{byMachine: map[machineKey]visit{}},
-		reviews:          reviewQueues{platform.NewTimerQueue[uint64](config.Runtime, reviewDelay), platform.NewTimerQueue[uint64](config.Runtime, reviewDelay), platform.NewTimerQueue[uint64](config.Runtime, maxRecordDelay)},
 		aliases:          map[namespace.Key]*record.DirectoryAlias{},
 		moveChecks:       platform.NewTimerQueue[uint64](config.Runtime, moveCheckDelay),
 		directoryChecks:  platform.NewTimerQueue[uint64](config.Runtime, directoryCheckDelay),
@@ -181,8 +176,9 @@ func New(config Config) (*Volume, error) {
 	v.lastReaderID.Store(uint64(v.now().UnixNano()))
 	v.lifetime, v.stopLifetime = config.Runtime.WithCancel(context.Background())
 	v.versions = v.newSelector()
+	v.staleness = v.newStalenessTracker()
 	v.missPrefetcher = prefetch.NewEngine(config.Runtime, prefetchSource{v}, config.Cache, config.Cache.Statistics().MaxCacheBytes)
-	for _, step := range []func() error{v.loadAliases, v.loadKeptDirectories, v.loadLocks, v.finishMerges, v.buildPathTable, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadHotJournals, v.loadDiscardedDrafts, v.loadOpenFiles, v.loadReviews, v.recordUncleanRestart} {
+	for _, step := range []func() error{v.loadAliases, v.loadKeptDirectories, v.loadLocks, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadHotJournals, v.loadDiscardedDrafts, v.loadOpenFiles, v.staleness.Recover} {
 		if err := step(); err != nil {
 			v.stopLifetime()
 			return nil, fmt.Errorf("open volume: %w", err)
@@ -197,22 +193,22 @@ func New(config Config) (*Volume, error) {
 
 // Run publishes drafts, keeps pinned content cached and expires records until ctx ends.
 func (v *Volume) Run(ctx context.Context) error {
-	err := platform.RunTasks(ctx, v.config.Runtime,
+	type tasks = []func(context.Context) error
+	stalenessTasks := v.staleness.GetTasks()
+	err := platform.RunTasks(ctx, v.config.Runtime, slices.Concat(tasks{
 		func(ctx context.Context) error { return v.branchTimers.Run(ctx, v.checkDraft) },
 		v.versions.RunArrivalChecks,
 		func(ctx context.Context) error { return v.unrecoveredSaves.Run(ctx, v.retryRecovery) },
 		func(ctx context.Context) error { return v.deletedFiles.expiries.Run(ctx, v.expireDelete) },
 		v.versions.RunPrefetchRetries,
-		func(ctx context.Context) error { return v.removals.expiries.Run(ctx, v.expireRemoval) },
-		func(ctx context.Context) error { return v.reviews.fetching.Run(ctx, v.runReview) },
-		func(ctx context.Context) error { return v.reviews.comparing.Run(ctx, v.runReview) },
-		func(ctx context.Context) error { return v.reviews.delayed.Run(ctx, v.runReview) },
+	}, stalenessTasks.Timers, tasks{
 		func(ctx context.Context) error { return v.directoryChecks.Run(ctx, v.checkRemovedDirectory) },
 		func(ctx context.Context) error { return v.moveChecks.Run(ctx, v.checkMovedDirectory) },
 		func(ctx context.Context) error { return v.hotJournals.checks.Run(ctx, v.checkHotJournal) },
 		func(ctx context.Context) error { return v.discardedDrafts.checks.Run(ctx, v.checkDiscardedDrafts) },
 		v.missPrefetcher.Run, v.scheduleAllDirectoryChecks,
-		v.markRunning, v.versions.ResumePrefetches, v.expireRecords, v.resendLoadRecords)
+		stalenessTasks.MarkRunning, v.versions.ResumePrefetches, v.expireRecords, stalenessTasks.ResendLoadRecords,
+	})...)
 	v.stopLifetime()
 	return errors.Join(err, v.background.Wait())
 }
@@ -286,16 +282,14 @@ func (v *Volume) readNode(file *node, visit func(*replica.View) error) error {
 // commits, before any other task can see its changes.
 type transaction struct {
 	localstate.Transaction
-	volume *Volume
+	volume    *Volume
+	staleness staleness.Transaction
 	// savedKeys are the names to pass to MarkSaved after the commit.
 	savedKeys   []namespace.Key
 	events      []queuedEvent
 	timeChanges map[uint64]namespace.DirectoryTimes
 	// ownedContents are released when the transaction has ended.
 	ownedContents []*record.Content
-	// comparisons and mayCompare are set by updateWithComparison.
-	comparisons map[comparisonKey]comparisonResult
-	mayCompare  bool
 	// isRecovery is set if the transaction repeats a save of an earlier process.
 	isRecovery bool
 }
@@ -313,6 +307,7 @@ func (v *Volume) updateIn(scope uint64, change func(*transaction) error) error {
 	var ownedContents []*record.Content
 	err := v.config.Replica.Update(scope, func(inner *replica.Transaction) error {
 		t = &transaction{Transaction: localstate.Transaction{Transaction: inner, Store: v.localState}, volume: v}
+		t.staleness = staleness.Transaction{Transaction: t.Transaction, Tracker: v.staleness, Executor: decisionExecutor{t}}
 		err := change(t)
 		ownedContents = append(ownedContents, t.ownedContents...)
 		if err == nil {

@@ -172,8 +172,8 @@ func (s *session) listStreamWrites(sealed *record.Version, planned openfile.Draf
 	if name == "" {
 		return writes
 	}
-	opened, _ := locateStream(evidence.firstBase, name)
-	written, _ := locateStream(sealed, name)
+	opened, _ := namespace.LocateStream(evidence.firstBase, name)
+	written, _ := namespace.LocateStream(sealed, name)
 	keptBytes := planned.Size - s.describeWrites(planned).own.Clip(planned.Size).CountBytes()
 	write := &record.StreamWrite{
 		Name: name, Client: localstate.EncodeClient(s.client), OpenedWriteId: opened.GetWriteId(), WriteId: written.GetWriteId(),
@@ -181,7 +181,7 @@ func (s *session) listStreamWrites(sealed *record.Version, planned openfile.Draf
 		WasJudged: s.hasLaterStreamHead(), HasLoaded: evidence.read.CountBytes() >= max(1, conflict.GetLoadBytes(opened.GetSize(), 0)),
 	}
 	isOwn := func(earlier *record.StreamWrite) bool {
-		return isSameName(earlier.Name, name) && localstate.DecodeClient(earlier.Client).IsSameDevice(s.client)
+		return namespace.IsSameName(earlier.Name, name) && localstate.DecodeClient(earlier.Client).IsSameDevice(s.client)
 	}
 	if index := slices.IndexFunc(writes, isOwn); index >= 0 { // That flush is in no version yet.
 		write.OpenedWriteId, write.WasJudged, write.IsPartial = writes[index].OpenedWriteId, writes[index].WasJudged, writes[index].IsPartial && write.IsPartial

@@ -18,7 +18,7 @@ func TestSimulationFailsWithoutJournaledEarlyOutcomes(t *testing.T) {
 
 func TestSimulationFailsWithoutTheEarlyOutcomesOfALockFile(t *testing.T) {
 	checkMutations(t, map[string]mutation{"a lock file follows the early outcomes that were shown": {needlessCopy, []edit{
-		{"filesystem/vfs/lock_file.go", "taken.EarlySaveIds = t.ListEarlySaveIDs(key.DirectoryID)", ""},
+		{"filesystem/staleness/lock_file.go", "taken.EarlySaveIds = t.ListEarlySaveIDs(key.DirectoryID)", ""},
 	}}}, simulation.Options{HasExtendedWorkload: true})
 }
 

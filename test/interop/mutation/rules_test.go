@@ -67,7 +67,7 @@ var mutations = map[string]mutation{
 		{"storage/index/transaction.go", "AddOperationID(id uint64) bool {\n", "AddOperationID(id uint64) bool {\nif id != 0 {\nreturn true\n}\n"},
 	}},
 	"conflicts are checked at acknowledgement": {lostEdit, []edit{
-		{"filesystem/vfs/conflict.go", "err = t.applyCheck(&check)", "_ = check"},
+		{"filesystem/staleness/judge.go", "err = t.applyCheck(&check)", "_ = check"},
 	}},
 	"conflicts are checked at upload": {lostEdit, []edit{
 		{"replication/uploader/plan.go", "replica.FindRace(queue, entry); exists", "replica.FindRace(queue, entry); false && exists"},
@@ -121,7 +121,7 @@ var mutations = map[string]mutation{
 		{"replication/retention/retention.go", "isPossiblyOverwritten && !p.IsFileGone", "false"},
 	}},
 	"an ambiguous save marks the replaced version": {"no retained version", []edit{
-		{"filesystem/vfs/conflict.go", "version.PossiblyOverwrittenSaveId = check.getOriginal().SaveId", ""},
+		{"filesystem/staleness/judge.go", "version.PossiblyOverwrittenSaveId = check.getOriginal().SaveId", ""},
 	}},
 	"a read after a notification is not a load": {lostEdit, []edit{
 		{"filesystem/conflict/load.go", "if evidence.FollowsNotification ||", "if false ||"},
@@ -136,7 +136,7 @@ var mutations = map[string]mutation{
 		{"replication/loads/fetch.go", "site, batch.Records)", "site, nil)"},
 	}},
 	"a load record belongs to its path": {lostEdit, []edit{
-		{"filesystem/vfs/load_record.go", "id != key.DirectoryID && err == nil {", "false {"},
+		{"filesystem/staleness/load_record.go", "id != key.DirectoryID && err == nil {", "false {"},
 	}},
 	"an append builds on the current version": {needlessCopy, []edit{
 		{"filesystem/conflict/verdict.go", "case updatesInPlace:", "case false && updatesInPlace:"},
@@ -154,13 +154,13 @@ var mutations = map[string]mutation{
 		{"replication/replica/conflict_copy.go", "&& conflict.SupersedesCopy(copied, name.Version)", "&& false"},
 	}},
 	"a line of edits ends when its machine may have been away": {lostEdit, []edit{
-		{"filesystem/vfs/line.go", "delete(t.byMachine, key)", ""},
+		{"filesystem/staleness/edit_chain.go", "delete(t.byMachine, key)", ""},
 	}},
 	"a save is checked against the unstored version that it removed": {lostEdit, []edit{
-		{"filesystem/vfs/conflict.go", "markedSaveID, err = t.protectRemoved(save)", ""},
+		{"filesystem/staleness/judge.go", "check.markedRemovalID, err = t.protectRemoved(save)", ""},
 	}},
 	"a lock file does not vouch for a later version": {"neither a mark", []edit{
-		{"filesystem/vfs/load.go", "if plan.bindsLock {", "if true {"},
+		{"filesystem/staleness/load.go", "if plan.bindsLock {", "if true {"},
 	}},
 	"deleting a conflict copy makes no other": {"copy has returned", []edit{
 		{"filesystem/conflict/verdict.go", " && !deleted.IsConflictCopy", ""},
@@ -237,14 +237,14 @@ var mutations = map[string]mutation{
 		{"replication/replica/file_ids.go", "for index := 0; index < len(candidates) &&", "for index := 0; movedTo != nil && index < 1 &&"},
 	}},
 	"flushes do not split a save into partial writes": {lostEdit, []edit{
-		{"filesystem/vfs/stale_patch.go", "continuesSeries, err := t.continuesSeries(check, written)", "continuesSeries, err := false, error(nil)"},
+		{"filesystem/staleness/stale_patch.go", "continuesSeries, err := t.continuesSeries(check, written)", "continuesSeries, err := false, error(nil)"},
 	}},
 	"a save renames its own temporary file": {"another site's temporary file", []edit{
 		{"filesystem/vfs/open.go", "if options.FollowsOwnTemporaryFile {", "if false {"},
 		{"filesystem/vfs/temporary_name.go", "if h.isExchangedRemoteFile || key != h.openedKey", "if true || key != h.openedKey"},
 	}},
 	"two devices behind one address have separate lines of edits": {lostEdit, []edit{
-		{"filesystem/vfs/load.go", "\t\t\tloaded.LineId = 0\n", ""},
+		{"filesystem/staleness/load.go", "\t\t\tloaded.LineId = 0\n", ""},
 	}},
 	"hidden data is stored as a draft": {"reported as a draft", []edit{
 		{"replication/drafts/drafts.go", "isDue = now.Sub(d.unstoredSince).Abs() >= storeDelay", ""},
