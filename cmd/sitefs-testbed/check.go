@@ -13,6 +13,7 @@ type checkFlags struct {
 	load                                loadFlags
 	options                             checker.Options
 	outputPath, inputPath, faultLogPath string
+	largeMebibytes                      uint32
 	asJSON                              bool
 }
 
@@ -45,6 +46,7 @@ tool can inject the faults.`,
 	flags.Float64Var(&f.options.FaultsPerSecond, "fault-rate", 2, "faults started per second; they overlap")
 	flags.StringSliceVar(&f.options.OverloadActions, "overload", nil, fmt.Sprintf("inject only these `faults`, for 20 to 60 s each: any of %v", checker.ListOverloadActions()))
 	flags.Float64Var(&f.options.ProbesPerSecond, "probe-rate", 1, "directed sequences of renames, tags and flushes started per second")
+	flags.Uint32Var(&f.largeMebibytes, "large-size", 48, "with --edits: MiB of the largest of the large files, which are a fifth of all")
 	flags.Uint64Var(&f.options.Seed, "seed", 0, "seed of the fault choices (default: random)")
 	flags.StringVar(&f.outputPath, "save-history", "", "write the recorded history to this file")
 	flags.StringVar(&f.inputPath, "history", "", "check a saved history instead of recording one")
@@ -63,7 +65,7 @@ func (f *checkFlags) obtainHistory(command *cobra.Command) (*checker.History, er
 	if err != nil {
 		return nil, err
 	}
-	f.options.Load = load
+	f.options.Load, f.options.MaxLargeFileBytes = load, int64(f.largeMebibytes)<<20
 	if !command.Flags().Changed("seed") {
 		f.options.Seed = rand.Uint64()
 	}

@@ -74,6 +74,7 @@ With --hosts it runs one machine's part. Give every machine the same flags, exce
 	flags.BoolVar(&options.NoDelay, "no-delay", false, "remove link delays, rate caps and store latency")
 	flags.StringVar(&options.StoreModel, "store-model", "", "s3 gives the store a median latency of 50 ms and 90 MB/s for each request (default: the profile's latency)")
 	flags.BoolVar(&options.HasProxy, "proxy", false, "wan: give each gateway an HTTPS_PROXY in its office, with stock TCP")
+	flags.BoolVar(&options.CountsMessages, "messages", false, "turn on the messages to authors, which load then counts")
 	flags.IntVar(&options.RelayCount, "relays", 0, "relays beside the sequencers")
 	flags.IntVar(&fileCount, "files", 0, "generated files, without content, with which a new volume starts")
 	flags.StringVar(&hostsPath, "hosts", "", "file with a line for each machine: its address, and store, sequencer, relay, sites or load")

@@ -28,6 +28,7 @@ const (
 	RuleSlowFailure      Rule = "P5 uncached read did not fail in time"
 	RuleUnavailable      Rule = "P5 request failed without a fault at its site"
 	RuleNodeFailure      Rule = "node crashed or did not recover"
+	RuleCorruption       Rule = "node logged corrupt data"
 	RuleEmptyHistory     Rule = "history proves nothing"
 )
 
@@ -64,6 +65,9 @@ func Check(history *History) *Result {
 	}
 	for _, failure := range history.NodeFailures {
 		c.addViolation(RuleNodeFailure, "", "%s", failure)
+	}
+	for _, report := range history.CorruptionReports {
+		c.addViolation(RuleCorruption, "", "%s", report)
 	}
 	files := groupOperations(history.Operations)
 	for _, path := range slices.Sorted(maps.Keys(files)) {

@@ -167,6 +167,8 @@ func TestCheckFindsDivergenceAndCrashes(t *testing.T) {
 	delete(history.Final["b"], copyOfA)
 	history.NodeFailures = []string{"site01 crashed"}
 	assertRules(t, history, RuleNodeFailure, RuleDiverged)
+	history.CorruptionReports = []string{"sequencer1: corrupt record"}
+	assertRules(t, history, RuleNodeFailure, RuleCorruption, RuleDiverged)
 	assertRules(t, &History{}, RuleEmptyHistory)
 }
 

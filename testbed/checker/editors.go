@@ -36,6 +36,10 @@ type document struct {
 	editorLocks sync.Map
 	// saveLocks keep a site's readers away from its own save, as an application's share mode would.
 	saveLocks []sync.RWMutex
+	// In a check with edits, initialBytes is the size of the first version, contents has each *workload.EditedContent
+	// by its ID, and the keys of sizes are theirs.
+	initialBytes    int64
+	contents, sizes sync.Map
 }
 
 func (d *document) getEditorLock(client *smbclient.Client) *sync.Mutex {
@@ -57,6 +61,9 @@ func (r *recorder) seedDocuments(ctx context.Context) {
 				saveLocks: make([]sync.RWMutex, len(r.editors)),
 			}
 			d.path = path.Join(d.project.Directory, fmt.Sprintf("file%03d%s", fileIndex, d.style.Extension()))
+			if r.options.Load.HasEdits {
+				d.initialBytes = r.drawDocumentSize(fileIndex)
+			}
 			r.documents[projectIndex] = append(r.documents[projectIndex], d)
 			group.Go(func() error {
 				siteIndex := workload.PickRandom(d.project.SiteIndexes)
@@ -158,7 +165,13 @@ func holdLockFile(ctx context.Context, client *smbclient.Client, filePath string
 func (r *recorder) saveUntilAcknowledged(ctx context.Context, client *smbclient.Client, siteIndex int, d *document, parent uint64) {
 	for deadline := time.Now().Add(saveRetryTimeout); time.Now().Before(deadline); {
 		d.saveLocks[siteIndex].Lock()
-		save := r.recordSave(ctx, client, siteIndex, d.path, d.style, parent)
+		var save Operation
+		if r.options.Load.HasEdits {
+			version, content := d.createEditedContent(parent)
+			save = r.recordSaveOf(ctx, client, siteIndex, Operation{Path: d.path, Version: version.ID, Parent: parent, Style: d.style}, content)
+		} else {
+			save = r.recordSave(ctx, client, siteIndex, d.path, d.style, parent)
+		}
 		d.saveLocks[siteIndex].Unlock()
 		if d.isSerialized {
 			d.latestVersion = save.Version

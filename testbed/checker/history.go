@@ -7,7 +7,7 @@
 //	P4 a site sees its own saves at once
 //	P5 during an outage, cached reads and saves succeed and other reads fail quickly
 //
-// Every save has new content and names the version that its editor loaded, so
+// Every save has unique content and names the version that its editor loaded, so
 // the versions of a file form a tree. Check is a pure function of the History.
 package checker
 
@@ -102,6 +102,8 @@ type History struct {
 	SettleSeconds float64 `json:"settle_seconds"`
 	// NodeFailures are the nodes that crashed or did not recover.
 	NodeFailures []string `json:"node_failures"`
+	// CorruptionReports are the lines in which nodes logged corrupt data. Only a check with edits collects them.
+	CorruptionReports []string `json:"corruption_reports,omitempty"`
 }
 
 // WriteFile stores the history as JSON.

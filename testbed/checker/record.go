@@ -1,9 +1,11 @@
 package checker
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +28,8 @@ type Options struct {
 	OverloadActions []string
 	// ProbesPerSecond is the mean rate at which a Probe starts.
 	ProbesPerSecond float64
+	// MaxLargeFileBytes bounds the first versions of the large documents, which exist only with Load.HasEdits.
+	MaxLargeFileBytes int64
 	// Seed selects the sequence of random choices for faults.
 	Seed uint64
 }
@@ -55,6 +59,9 @@ func Record(ctx context.Context, description cluster.Description, options Option
 	if options.FaultCount < 0 || (options.FaultCount > 0 && (options.FaultsPerSecond <= 0 || description.ControlURL == "")) {
 		return nil, fmt.Errorf("cannot inject %d faults at %v per second: expected a positive rate and a cluster with a control_url, or a count of 0", options.FaultCount, options.FaultsPerSecond)
 	}
+	if load.HasEdits && options.MaxLargeFileBytes < minLargeFileBytes {
+		return nil, fmt.Errorf("large files have at most %d bytes, expected at least %d", options.MaxLargeFileBytes, minLargeFileBytes)
+	}
 	for _, action := range options.OverloadActions {
 		if !slices.Contains(ListOverloadActions(), cluster.Action(action)) {
 			return nil, fmt.Errorf("overload fault is %q, expected one of %v", action, ListOverloadActions())
@@ -74,6 +81,10 @@ func Record(ctx context.Context, description cluster.Description, options Option
 		return nil, fmt.Errorf("create project directories: %w", err)
 	}
 	load.Logger.Info("seeding", "files", load.ProjectCount*load.FilesPerProject)
+	var listCorruptionReports func() ([]string, error)
+	if load.HasEdits {
+		listCorruptionReports = workload.WatchCorruptionReports(ctx, description)
+	}
 	r.seedDocuments(ctx)
 	load.Logger.Info("recording", "faults", options.FaultCount, "seed", options.Seed)
 	r.runClientsAndFaults(ctx)
@@ -82,6 +93,11 @@ func Record(ctx context.Context, description cluster.Description, options Option
 		r.addNodeFailure(err)
 	}
 	r.recordFinalState(ctx)
+	if load.HasEdits {
+		if r.history.CorruptionReports, err = listCorruptionReports(); err != nil {
+			r.addNodeFailure(fmt.Errorf("read the nodes' logs: %w", err))
+		}
+	}
 	return &r.history, ctx.Err()
 }
 
@@ -163,9 +179,13 @@ func (r *recorder) recordRead(ctx context.Context, client *smbclient.Client, sit
 
 func (r *recorder) recordSave(ctx context.Context, client *smbclient.Client, siteIndex int, filePath string, style workload.SaveStyle, parent uint64) Operation {
 	version := workload.NewVersion(r.options.Load.DrawFileSize())
-	content := version.GenerateContent()
-	operation := Operation{Kind: KindSave, Path: filePath, Version: version.ID, Parent: parent, Style: style, Start: time.Now()}
-	err := workload.Write(ctx, client, filePath, style, content)
+	return r.recordSaveOf(ctx, client, siteIndex, Operation{Path: filePath, Version: version.ID, Parent: parent, Style: style}, bytes.NewReader(version.GenerateContent()))
+}
+
+// recordSaveOf saves content, which operation describes.
+func (r *recorder) recordSaveOf(ctx context.Context, client *smbclient.Client, siteIndex int, operation Operation, content io.WriterTo) Operation {
+	operation.Kind, operation.Start = KindSave, time.Now()
+	err := workload.WriteStream(ctx, client, operation.Path, operation.Style, content)
 	operation.End = time.Now()
 	return r.finishOperation(operation, siteIndex, err)
 }

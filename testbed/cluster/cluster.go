@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -51,6 +52,8 @@ type Options struct {
 	IsUDPBlocked bool
 	// HasProxy sends the gateways' connections through a proxy at their end of the packet links.
 	HasProxy bool
+	// CountsMessages makes the gateways send their messages to authors to the testbed.
+	CountsMessages bool
 	// RemoteDirectory, if set, replaces Directory for the files of every node but the first gateway.
 	RemoteDirectory string
 	// BinaryDirectory holds sitefs and sitefs-testbed. It defaults to the directory of the running executable.
@@ -84,6 +87,7 @@ type Cluster struct {
 	ports         PortAllocator
 	controlServer *http.Server
 	proxyServer   *http.Server
+	messageCount  atomic.Int64
 	// localLink carries the traffic among store nodes and sequencers, without delay.
 	localLink *link.Link
 
@@ -158,6 +162,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	_ = os.Remove(c.DescriptionPath()) // Left by a testbed that was killed.
 	if c.state, c.profile, err = loadState(c.options); err != nil {
 		return err
+	}
+	if c.options.CountsMessages {
+		if err := c.startMessageServer(); err != nil {
+			return err
+		}
 	}
 	if err := c.buildTopology(); err != nil {
 		return err

@@ -41,6 +41,7 @@ func (c *Cluster) startControlServer() error {
 	})
 	c.description.HostControlURLs = c.listControlURLs()
 	mux.HandleFunc("GET "+prefix+"/corruption", newJSONHandler(c.ListCorruptionReports))
+	mux.HandleFunc("GET "+prefix+"/notices", newJSONHandler(c.listNotices))
 	for index, siteLink := range c.siteLinks {
 		if path := getCountersPath(FormatSiteName(index)); siteLink != nil {
 			mux.HandleFunc("GET "+prefix+path, link.NewCountersHandler(siteLink))

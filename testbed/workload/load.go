@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,7 @@ type run struct {
 	sessions Sessions
 	workers  workers
 	files    *fileSet
+	arrivals arrivals
 	recorder *recorder
 	// probeTimeout is longer during set-up, which saves at more than the profile's rate.
 	probeTimeout time.Duration
@@ -63,11 +65,13 @@ func Run(ctx context.Context, description cluster.Description, options Options) 
 		return nil, fmt.Errorf("create project directories: %w", err)
 	}
 	r := &run{options: options, description: description, sessions: sessions, workers: workers, files: newFileSet(options, projects, len(sessions))}
+	r.arrivals.files = map[arrivalKey][]*loadFile{}
 	options.Logger.Info("seeding", "files", len(r.files.all), "sessions", len(sessions)*options.SessionsPerSite)
 	var listCorruptionReports func() ([]string, error)
 	if options.HasEdits {
 		listCorruptionReports = WatchCorruptionReports(ctx, description)
 	}
+	countNotices := watchNotices(ctx, description, path.Dir(projects[0].Directory))
 	r.seedFiles(ctx)
 	if options.OnSeeded != nil {
 		options.OnSeeded()
@@ -94,7 +98,11 @@ func Run(ctx context.Context, description cluster.Description, options Options) 
 			r.recorder.addViolation(ViolationCorruption, errors.New(report))
 		}
 	}
-	return r.recorder.buildReport(description, options, usage), ctx.Err()
+	report := r.recorder.buildReport(description, options, usage)
+	if report.Notices, err = countNotices(); err != nil {
+		report.Usage.Gaps = append(report.Usage.Gaps, "notices: "+err.Error())
+	}
+	return report, ctx.Err()
 }
 
 // seedFiles saves each file once and reads it at its project's sites. It keeps violations but no timings.
@@ -154,15 +162,20 @@ func (r *run) editFile(ctx context.Context, file *loadFile) {
 	isWarm := make([]bool, len(probeSites))
 	for index, probeSite := range probeSites {
 		isWarm[index] = file.getSeenCount(probeSite) > 0
+		r.arrivals.addFile(file, probeSite)
 	}
 	saved, ok := r.saveFile(ctx, file, siteIndex)
 	if !ok {
+		for _, probeSite := range probeSites {
+			r.arrivals.removeFile(file, probeSite)
+		}
 		return
 	}
 	var probes sync.WaitGroup
 	var hasFailed atomic.Bool
 	for index, probeSite := range probeSites {
 		probes.Go(func() {
+			defer r.arrivals.removeFile(file, probeSite)
 			if !r.probeSave(ctx, saved, probeSite, isWarm[index]) {
 				hasFailed.Store(true)
 			}
@@ -207,14 +220,15 @@ func (r *run) saveFile(ctx context.Context, file *loadFile, siteIndex int) (save
 }
 
 // newRequest returns a request for a random session.
-func (r *run) newRequest(siteIndex int, path string) Request {
-	return Request{SessionIndex: rand.IntN(r.options.getSessionCount(siteIndex)), Path: path}
+func (r *run) newRequest(siteIndex int, filePath string) Request {
+	return Request{SessionIndex: rand.IntN(r.options.getSessionCount(siteIndex)), Path: filePath}
 }
 
 // browse reads a file or lists a directory at a site of its project.
 func (r *run) browse(ctx context.Context) {
 	file, siteIndex, redrawCount := r.files.drawFileToRead()
 	r.recorder.redrawCount.Add(int64(redrawCount))
+	isDirectoryArriving, isFileArriving := r.arrivals.getState(file, siteIndex)
 	if rand.Float64() >= listingFraction && file.getSeenCount(siteIndex) > 0 && file.siteLocks[siteIndex].TryRLock() {
 		defer file.siteLocks[siteIndex].RUnlock()
 		versions := file.getVersions()
@@ -222,12 +236,12 @@ func (r *run) browse(ctx context.Context) {
 		file.readingBytes[siteIndex].Add(sizeBytes)
 		defer file.readingBytes[siteIndex].Add(-sizeBytes)
 		if result := r.readFile(ctx, r.newRequest(siteIndex, file.path), file, siteIndex); result.FailureKind == "" {
-			r.recorder.addRead(result)
+			r.recorder.addRead(result, isDirectoryArriving, isFileArriving)
 		}
 	} else if result := r.workers.callMethod(siteIndex, "List", r.newRequest(siteIndex, file.project.Directory)); result.FailureKind != "" {
 		r.addViolation(ctx, ViolationError, siteIndex, file.project.Directory, result.getError())
 	} else {
-		r.recorder.addSample(MetricListing, result.Duration)
+		r.recorder.addListing(result.Duration, isDirectoryArriving)
 	}
 }
 

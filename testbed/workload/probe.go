@@ -88,7 +88,7 @@ func (r *run) probeSave(ctx context.Context, saved save, siteIndex int, isWarm b
 		elapsed := readAt.Sub(saved.acknowledgedAt)
 		if isVisible || elapsed > r.probeTimeout {
 			// A timeout enters the percentiles as a lower bound, so that it cannot improve them.
-			r.recorder.addProbe(saved, isWarm, readAt, floor, poll.PollPause)
+			r.recorder.addProbe(saved, siteIndex, isWarm, readAt, floor, poll.PollPause)
 			firstByte := elapsed
 			if isVisible {
 				firstByte -= read.FirstByteLead

@@ -12,6 +12,9 @@ import (
 // SmallFileBytes is the largest size that counts as small.
 const SmallFileBytes = 1 << 20
 
+// veryLargeFileBytes is the size above which a large file is also counted by itself.
+const veryLargeFileBytes = 16 << 20
+
 const maxExamplesPerKind = 5
 
 // recorder collects the samples and violations of a run.
@@ -19,22 +22,29 @@ type recorder struct {
 	logger      *slog.Logger
 	redrawCount atomic.Int64
 
-	mu                                  sync.Mutex
-	samples                             map[string][]time.Duration
-	saveCount                           int
-	savedBytes, changedBytes, readBytes int64
-	violationCounts                     map[ViolationKind]int
-	examples                            []string
+	mu      sync.Mutex
+	samples map[string][]time.Duration
+	// samplesBySource and samplesByDestination hold save-to-open by site index.
+	samplesBySource, samplesByDestination map[int][]time.Duration
+	saveCount                             int
+	savedBytes, changedBytes, readBytes   int64
+	violationCounts                       map[ViolationKind]int
+	examples                              []string
 }
 
 func newRecorder(logger *slog.Logger) *recorder {
-	return &recorder{logger: logger, samples: map[string][]time.Duration{}, violationCounts: map[ViolationKind]int{}}
+	return &recorder{
+		logger: logger, samples: map[string][]time.Duration{}, violationCounts: map[ViolationKind]int{},
+		samplesBySource: map[int][]time.Duration{}, samplesByDestination: map[int][]time.Duration{},
+	}
 }
 
 func (r *recorder) resetSamples() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	clear(r.samples)
+	clear(r.samplesBySource)
+	clear(r.samplesByDestination)
 	r.saveCount, r.savedBytes, r.changedBytes, r.readBytes = 0, 0, 0, 0
 }
 
@@ -55,6 +65,9 @@ func getSizeSuffix(version Version) string {
 func (r *recorder) addSizedSample(metric string, version Version, duration time.Duration) {
 	r.addSample(metric, duration)
 	r.addSample(metric+getSizeSuffix(version), duration)
+	if version.SizeBytes > veryLargeFileBytes {
+		r.addSample(metric+"_very_large", duration)
+	}
 }
 
 func (r *recorder) addSave(saved save) {
@@ -66,14 +79,24 @@ func (r *recorder) addSave(saved save) {
 	r.changedBytes += saved.changedBytes
 }
 
-func (r *recorder) addRead(read Result) {
-	r.addSample(MetricRead, read.Duration)
+func (r *recorder) addListing(duration time.Duration, isDirectoryArriving bool) {
+	if r.addSample(MetricListing, duration); isDirectoryArriving {
+		r.addSample(MetricListingBesideArrival, duration)
+	}
+}
+
+func (r *recorder) addRead(read Result, isDirectoryArriving, isFileArriving bool) {
+	if r.addSample(MetricRead, read.Duration); isFileArriving {
+		r.addSizedSample(MetricReadOfArrivingFile, read.Version, read.Duration)
+	} else if isDirectoryArriving {
+		r.addSizedSample(MetricReadBesideArrival, read.Version, read.Duration)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.readBytes += read.Version.SizeBytes
 }
 
-func (r *recorder) addProbe(saved save, isWarm bool, readAt time.Time, floor, pollPause time.Duration) {
+func (r *recorder) addProbe(saved save, siteIndex int, isWarm bool, readAt time.Time, floor, pollPause time.Duration) {
 	suffix := "_cold" + getSizeSuffix(saved.version)
 	if isWarm {
 		suffix = "_warm" + getSizeSuffix(saved.version)
@@ -85,6 +108,10 @@ func (r *recorder) addProbe(saved save, isWarm bool, readAt time.Time, floor, po
 	r.addSizedSample(MetricFloor, saved.version, floor)
 	r.addSizedSample(MetricAboveFloor, saved.version, readAt.Sub(saved.acknowledgedAt)-floor)
 	r.addSample(MetricPollPause, pollPause)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.samplesBySource[saved.siteIndex] = append(r.samplesBySource[saved.siteIndex], readAt.Sub(saved.acknowledgedAt))
+	r.samplesByDestination[siteIndex] = append(r.samplesByDestination[siteIndex], readAt.Sub(saved.acknowledgedAt))
 }
 
 func (r *recorder) addViolation(kind ViolationKind, err error) {
@@ -113,5 +140,17 @@ func (r *recorder) buildReport(description cluster.Description, options Options,
 	for metric, samples := range r.samples {
 		report.Latencies[metric] = Summarize(samples)
 	}
+	report.WorstSource = report.addWorstSite(MetricFromWorstSite, description, r.samplesBySource)
+	report.WorstDestination = report.addWorstSite(MetricToWorstSite, description, r.samplesByDestination)
 	return report
+}
+
+// addWorstSite sets metric to the summary with the highest p99, and returns the name of its site.
+func (r *Report) addWorstSite(metric string, description cluster.Description, samplesBySite map[int][]time.Duration) (name string) {
+	for siteIndex, samples := range samplesBySite {
+		if summary := Summarize(samples); summary.P99 >= r.Latencies[metric].P99 {
+			r.Latencies[metric], name = summary, description.Sites[siteIndex].Name
+		}
+	}
+	return name
 }

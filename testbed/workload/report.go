@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Keys of Report.Latencies. The first eight take the suffix _small or _large;
+// Keys of Report.Latencies. Most take the suffix _small or _large, and _very_large for a part of the large;
 // save-to-open and start-to-open take _warm or _cold before it.
 const (
 	// MetricAcknowledgement runs from a save's first request to its last response.
@@ -24,6 +24,9 @@ const (
 	// site farthest from the store.
 	MetricFromFarthestSite = "from_farthest_site"
 	MetricToFarthestSite   = "to_farthest_site"
+	// MetricFromWorstSite and MetricToWorstSite are the same for the sites with the highest p99.
+	MetricFromWorstSite = "from_worst_site"
+	MetricToWorstSite   = "to_worst_site"
 	// MetricStartToOpen is save-to-open plus the acknowledgement.
 	MetricStartToOpen = "start_to_open"
 	// MetricFloor is ComputeFloor of each probe.
@@ -32,6 +35,11 @@ const (
 	MetricAboveFloor = "above_floor"
 	MetricRead       = "read"
 	MetricListing    = "listing"
+	// These are the listings and reads that began while a version was on its way to their site: of the file itself,
+	// or else of a file in that directory.
+	MetricListingBesideArrival = "listing_beside_arrival"
+	MetricReadBesideArrival    = "read_beside_arrival"
+	MetricReadOfArrivingFile   = "read_of_arriving_file"
 	// MetricPollPause is the pause before a probe's successful poll: the most that polling added.
 	MetricPollPause = "client_poll_pause"
 	// MetricArrivalLag is how late the client started each edit. It grows when the client is overloaded.
@@ -87,6 +95,9 @@ type Report struct {
 	ReadBytes         int64                 `json:"read_bytes"`    // Without probes and editors.
 	RedrawCount       int64                 `json:"redraw_count"`  // See Options.MaxReadingBytes.
 	Latencies         map[string]Summary    `json:"latencies"`
+	WorstSource       string                `json:"worst_source"` // The site of MetricFromWorstSite.
+	WorstDestination  string                `json:"worst_destination"`
+	Notices           *NoticeCounts         `json:"notices,omitempty"`
 	Usage             Usage                 `json:"usage"`
 	ViolationCounts   map[ViolationKind]int `json:"violation_counts"`
 	ViolationExamples []string              `json:"violation_examples"`
@@ -113,7 +124,10 @@ func (r *Report) WriteText(output io.Writer) {
 		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\n", strings.ReplaceAll(metric, "_", " "), summary.Count, summary.P50, summary.P90, summary.P99, summary.Max)
 	}
 	_ = table.Flush()
-	fmt.Fprintln(output)
+	fmt.Fprintf(output, "\nWorst sites: from %s, to %s\n", r.WorstSource, r.WorstDestination)
+	if r.Notices != nil {
+		r.Notices.writeText(output, saveCount)
+	}
 	r.Usage.writeText(output, saveCount)
 	for _, example := range r.ViolationExamples {
 		fmt.Fprintln(output, example)
