@@ -131,5 +131,6 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Where the time goes](where-the-time-goes.md)
 - [Earlier results](earlier-results.md)
 - [The firm at full file sizes](full-sizes.md)
+- [A load with edits](load-with-edits.md)
 - [Sixty offices, and the firm at once](sixty-offices.md)
 - [A large tree, and 100 sites](scale-tree-and-global.md)

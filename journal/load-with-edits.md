@@ -1,0 +1,43 @@
+# A load with edits
+
+## Problem
+
+The load saved only new content, which shares nothing with its last version. In 16 pairs of real drawings and models, consecutive versions differed by 0.4 to 40%, with a median of 4%.
+So the deltas, the reuse of chunks and its check were on the path of nearly every real save, and of no measured one.
+
+## Content
+
+Any worker must check any version that it reads, without the files' contents in memory, and the history check needs a tree of versions.
+
+| Option | Result |
+|---|---|
+| Derive each 16 KiB run from the last edit that drew it | A prototype. It has no insertions, so nothing moves, and a file under 16 KiB mostly does not change |
+| Replay all edits from a seed in the header | Not built. The cost grows with the number of versions, and a branch needs its whole path in the header |
+| A list of extents, which only the saver needs, and a checksum at the end | Chosen. A reader only hashes. After 4,000 edits a 1 MB file has under 2,000 extents |
+
+The checksum cannot name the offset of a wrong byte. It also makes every save change the file's first and last bytes, as the header and directory of real formats do.
+
+Insertions alone would multiply a popular file's size within a run, so each edit deletes as many bytes as the last one inserted.
+That gives many versions the same size. The load pads a version so that a stat tells it from the last two. The history check pads it to a size of its own, since it takes equal listings for agreement.
+
+## Sizes
+
+An edited file keeps its size, and the most popular of 400 files gets 8% of the saves. With independent draws, a few files would decide the p99 of a run.
+The files therefore share the quantiles of the distribution in random order, each in proportion to its saves.
+
+## The floor
+
+Over loopback a client reads several times faster than on a gigabit LAN. A floor that counted the LAN without slowing the client would flatter the result, so saves and probes are paced.
+A paced write gives the changed bytes time to cross the links, and the floor deducts that too.
+
+## First results
+
+Release 5c889882, three `wan` sites, 7 saves/s for 60 s, one run each, on three cores of a busy machine:
+
+| Load | p50, ms | p99, ms | The floor's p99, ms | Listed notices for each 100 saves | Messages for each 100 |
+|---|---|---|---|---|---|
+| New content | 246 | 590 | 272 | 56 | 2.9 |
+| Edits | 272 | 2,122 | 262 | 51 | 3.3 |
+
+Every notice is of a possibly overwritten version, although each editor reads the file just before it saves. The load has one user, whose messages are merged.
+The second run also failed, on [a delta that did not decode](bugs/delta-of-group.md).
