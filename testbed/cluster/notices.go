@@ -9,15 +9,20 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-
-	"sitefs/internal/server/admin/api"
 )
+
+// Conflict is a part of one entry of `sitefs conflicts --json`.
+type Conflict struct {
+	ID   string `json:"id"`
+	Kind string `json:"kind"`
+	Path string `json:"path"`
+}
 
 // Notices is what the gateways have told their users and administrators.
 type Notices struct {
 	// Conflicts is the output of `sitefs conflicts`, and AuxiliaryNotices that of `sitefs conflicts --auxiliary`.
-	Conflicts        []api.Conflict `json:"conflicts"`
-	AuxiliaryNotices []api.Conflict `json:"auxiliary_notices"`
+	Conflicts        []Conflict `json:"conflicts"`
+	AuxiliaryNotices []Conflict `json:"auxiliary_notices"`
 	// MessageCount counts the messages to authors since the cluster's start, if HasMessages is set.
 	MessageCount int64 `json:"message_count"`
 	HasMessages  bool  `json:"has_messages"`
@@ -47,7 +52,7 @@ func (c *Cluster) listNotices() (notices Notices, err error) {
 	return notices, err
 }
 
-func (c *Cluster) listConflicts(gateway *node, conflicts *[]api.Conflict, flags ...string) error {
+func (c *Cluster) listConflicts(gateway *node, conflicts *[]Conflict, flags ...string) error {
 	ctx, cancel := context.WithTimeout(c.lifetime, probeTimeout/3)
 	defer cancel()
 	command := c.NewProductCommand(ctx, append([]string{"conflicts", "--json", "--config", gateway.getPath(configFileName)}, flags...)...)
@@ -72,7 +77,7 @@ func (d Description) ListNotices(ctx context.Context) (total Notices, err error)
 	return total, err
 }
 
-func removeDuplicates(conflicts []api.Conflict) []api.Conflict {
-	slices.SortFunc(conflicts, func(a, b api.Conflict) int { return strings.Compare(a.ID, b.ID) })
-	return slices.CompactFunc(conflicts, func(a, b api.Conflict) bool { return a.ID == b.ID })
+func removeDuplicates(conflicts []Conflict) []Conflict {
+	slices.SortFunc(conflicts, func(a, b Conflict) int { return strings.Compare(a.ID, b.ID) })
+	return slices.CompactFunc(conflicts, func(a, b Conflict) bool { return a.ID == b.ID })
 }

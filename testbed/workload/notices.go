@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"sitefs/internal/server/admin/api"
 	"sitefs/testbed/cluster"
 )
 
@@ -29,7 +28,7 @@ type NoticeCounts struct {
 // Its result is nil for a cluster that the testbed does not run.
 func watchNotices(ctx context.Context, description cluster.Description, root string) func() (*NoticeCounts, error) {
 	earlier, earlierError := description.ListNotices(ctx)
-	countByKind := func(conflicts []api.Conflict) map[string]int {
+	countByKind := func(conflicts []cluster.Conflict) map[string]int {
 		counts := map[string]int{}
 		for _, conflict := range conflicts {
 			if strings.HasPrefix(conflict.Path, root+"/") {
