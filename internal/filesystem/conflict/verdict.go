@@ -64,16 +64,22 @@ var markReplaced = Decision{Verdict: VerdictAmbiguous, Marks: true}
 // Decide returns what becomes of the current version. It is the only function that does, and panics if evidence violates
 // its invariants.
 func Decide(evidence Evidence, compare Comparer) Decision {
+	decision, _ := DecideWithRule(evidence, compare)
+	return decision
+}
+
+// DecideWithRule is Decide that also returns the last rule that has applied. That may be nil for OperationCollision.
+func DecideWithRule(evidence Evidence, compare Comparer) (decision Decision, rule *Rule) {
 	isRename := evidence.Handle == HandleNone
 	if isRename && (evidence.KeepsOtherBytes || evidence.HasUnwrittenBytes) || !isRename && evidence.DiscardsBackup {
 		panic(fmt.Sprintf("evidence %+v describes both a rename and a write", evidence))
 	}
-	var decision Decision
 	switch evidence.Operation {
 	case OperationSave:
-		decision = decideSave(evidence, compare)
+		decision, rule = decideSave(evidence, compare)
 	case OperationDelete:
-		if decision.Verdict = decideDelete(evidence); decision.Verdict == VerdictAmbiguous {
+		rule = decideDelete(evidence)
+		if decision.Verdict = rule.Verdict; decision.Verdict == VerdictAmbiguous {
 			decision.Notice = NoticeDelete
 		}
 	case OperationCollision:
@@ -82,21 +88,21 @@ func Decide(evidence Evidence, compare Comparer) Decision {
 		}
 	}
 	if decision.Verdict == VerdictAmbiguous && evidence.HasRaced { // Only a save that is known to build on it ends a race.
-		decision = Decision{Verdict: VerdictDiverged}
+		decision, rule = Decision{Verdict: VerdictDiverged}, ruleRace
 	} else if (decision.Verdict == VerdictAmbiguous || decision.IsUnproven) && evidence.IsJudgedAgain {
-		decision = Decision{}
+		decision, rule = Decision{}, ruleJudgedAgain
 	} else if decision.Verdict == VerdictAmbiguous && evidence.CopiesAmbiguous {
-		decision = Decision{Verdict: VerdictDiverged}
+		decision, rule = Decision{Verdict: VerdictDiverged}, ruleCopiesAmbiguous
 	}
 
 	// The pattern of a name may reduce a copy to a notice, never to nothing.
 	switch {
 	case decision.Verdict == VerdictCurrent || evidence.Name == NameDocument:
-		return decision
+		return decision, rule
 	case evidence.Name == NameAuxiliary:
-		return Decision{Verdict: VerdictAmbiguous, Notice: NoticeAuxiliary}
+		return Decision{Verdict: VerdictAmbiguous, Notice: NoticeAuxiliary}, ruleAuxiliaryName
 	}
-	return Decision{Verdict: VerdictAmbiguous}
+	return Decision{Verdict: VerdictAmbiguous}, ruleBackupName
 }
 
 // ClassifyBase returns what evidence alone shows about a save of the whole file. Operations that load nothing, such as
@@ -115,19 +121,21 @@ func ClassifyBase(evidence BaseEvidence) Verdict {
 	return VerdictAmbiguous
 }
 
-func decideSave(evidence Evidence, compare Comparer) Decision {
+func decideSave(evidence Evidence, compare Comparer) (Decision, *Rule) {
 	// An append or a page of a database carries the rest of the working copy's version along.
 	updatesInPlace := evidence.KeepsOtherBytes && evidence.Handle == HandleCurrent
 	switch {
 	case evidence.WasJudged:
-		return Decision{}
+		return Decision{}, ruleAlreadyJudged
 	case evidence.IsOtherSpelling && !evidence.KeepsOtherBytes: // The client may be copying two files that were distinct at their source.
-		return Decision{Verdict: VerdictDiverged}
+		return Decision{Verdict: VerdictDiverged}, ruleOtherSpelling
 	// A device that has never had a version of the name has no stale edit of it.
 	case evidence.KeepsFormerFile && evidence.IsOtherVersionKnown, evidence.IsLiveElsewhere && evidence.Record == RecordNone && evidence.Lock == LockNone:
-		return Decision{Deferred: ClassifyBase(evidence.BaseEvidence)}
-	case evidence.KeepsFormerFile, evidence.DiscardsBackup: // No edit is replaced, whichever version the client started from.
-		return Decision{}
+		return Decision{Deferred: ClassifyBase(evidence.BaseEvidence)}, ruleKeptElsewhere
+	case evidence.KeepsFormerFile: // No edit is replaced, whichever version the client started from.
+		return Decision{}, ruleRotation
+	case evidence.DiscardsBackup:
+		return Decision{}, ruleBackupReplaced
 	case evidence.Handle == HandleShared:
 		return decideSharedWrite(evidence, compare)
 	case updatesInPlace:
@@ -141,44 +149,44 @@ func decideSave(evidence Evidence, compare Comparer) Decision {
 		verdict = max(verdict, VerdictAmbiguous)
 	}
 	if verdict == VerdictCurrent {
-		decision := decideAmongPrograms(evidence, compare)
+		decision, rule := decideAmongPrograms(evidence, compare)
 		// No program that had only an earlier version holds the changes of the device's last save.
 		decision.IsUnproven = decision.IsUnproven && !compare(ComparePredecessor).HoldsChanges()
-		return decision
+		return decision, rule
 	}
-	decision := weighContent(verdict, evidence, compare)
+	decision, rule := weighContent(verdict, evidence, compare)
 	if decision.Verdict != VerdictDiverged && evidence.IsOwnSave {
-		return Decision{}
+		return Decision{}, ruleOwnSave
 	}
 	// A database that compacts itself under a lock has just read this office's version, and moves its pages.
 	patch := evidence.Patch
 	mayBeCompaction := verdict == VerdictAmbiguous && evidence.Record == RecordBoth && patch.IsLocked && patch.HasRead && patch.IsLocalVersion
 	if decision.Verdict == VerdictDiverged && mayBeCompaction {
-		return markReplaced
+		return markReplaced, ruleCompaction
 	}
-	return decision
+	return decision, rule
 }
 
 // weighContent returns the decision on a whole save of which the other evidence gives verdict, which is not VerdictCurrent.
-func weighContent(verdict Verdict, evidence Evidence, compare Comparer) Decision {
+func weighContent(verdict Verdict, evidence Evidence, compare Comparer) (Decision, *Rule) {
 	// The changes since one version say nothing about those since another.
 	coversAllVersions := func() bool { return !evidence.HasSeveralOtherVersions || compare(CompareEqualToCurrent) == OriginNewer }
 	if verdict == VerdictDiverged {
 		// The bytes that hold the newer version's changes may be those that a stale save has yet to write.
 		if evidence.HasUnwrittenBytes {
-			return Decision{Verdict: VerdictDiverged}
+			return Decision{Verdict: VerdictDiverged}, ruleUnwrittenBytes
 		}
 		switch origin := compare(CompareSave); {
 		case origin == OriginNewer && coversAllVersions():
-			return Decision{}
+			return Decision{}, ruleContentNewer
 		case origin.HoldsChanges() && (!evidence.HasSeveralOtherVersions || evidence.WasScanned || evidence.Record == RecordBoth):
-			return markReplaced
+			return markReplaced, ruleContentUncertain
 		}
-		return Decision{Verdict: VerdictDiverged}
+		return Decision{Verdict: VerdictDiverged}, findBaseRule(verdict, evidence)
 	}
 	hasLoadedCurrent := evidence.Record == RecordBoth
 	if hasLoadedCurrent && evidence.RenamesConflictCopy { // No editor does that, so the user is resolving the conflict.
-		return Decision{}
+		return Decision{}, ruleResolution
 	}
 	// Offices that take turns make ambiguous saves all day. A copy can still be added later, but not withdrawn.
 	comparison := CompareSaveOrDefer
@@ -187,24 +195,29 @@ func weighContent(verdict Verdict, evidence Evidence, compare Comparer) Decision
 	}
 	switch origin := compare(comparison); {
 	case origin.HoldsChanges() && coversAllVersions():
-		return Decision{}
+		return Decision{}, ruleContentNewer
 	case origin == OriginOlder:
 		if mayResolveConflict := hasLoadedCurrent && compare(CompareEqualToLoadedCopy) == OriginNewer; !mayResolveConflict {
-			return Decision{Verdict: VerdictDiverged}
+			return Decision{Verdict: VerdictDiverged}, ruleContentOlder
 		}
 	}
-	return markReplaced
+	return markReplaced, findBaseRule(verdict, evidence)
 }
 
 // decidePatch judges an update in place. An editor that has loaded an older version writes at the offsets of that one.
-func decidePatch(evidence Evidence, compare Comparer) Decision {
+func decidePatch(evidence Evidence, compare Comparer) (Decision, *Rule) {
 	patch, verdict := evidence.Patch, ClassifyBase(evidence.BaseEvidence)
-	if verdict == VerdictCurrent || !patch.OverwritesData || verdict == VerdictAmbiguous && evidence.IsOwnSave {
-		return Decision{}
+	switch {
+	case verdict == VerdictCurrent:
+		return Decision{}, rulePatchCurrent
+	case !patch.OverwritesData:
+		return Decision{}, rulePatchAppend
+	case verdict == VerdictAmbiguous && evidence.IsOwnSave:
+		return Decision{}, ruleOwnSave
 	}
 	origin := compare(CompareWrittenRanges)
 	if origin == OriginNewer {
-		return Decision{IsUnproven: evidence.HasSeveralOtherVersions}
+		return Decision{IsUnproven: evidence.HasSeveralOtherVersions}, rulePatchUnchanged
 	}
 	// A load of the current version excuses only the bytes that it has covered.
 	if patch.OverwritesUnloadedData && compare(CompareUnloadedRanges) == OriginOlder {
@@ -219,78 +232,83 @@ func decidePatch(evidence Evidence, compare Comparer) Decision {
 	// A version that another writer has replaced at once is often not cached. Package openfile has compared it.
 	mayFollowChanges = mayFollowChanges || origin == OriginUnknown && patch.IsBesideWriter && compare(CompareUnreadRanges) == OriginNewer
 	if verdict == VerdictAmbiguous || mayFollowChanges || !evidence.IsOtherVersionKnown || origin == OriginLikelyNewer {
-		return markReplaced
+		return markReplaced, rulePatchUncertain
 	}
 	// After a read of a change, the written bytes may include it. Beside another writer, the version may hold earlier writes
 	// of this handle.
 	followsView := origin == OriginOlder && !patch.IsBesideWriter && compare(CompareReadPages) == OriginOlder
-	return Decision{Verdict: VerdictDiverged, Rebases: followsView && (!patch.HasRead || patch.IsIncrement)}
+	if followsView && (!patch.HasRead || patch.IsIncrement) {
+		return Decision{Verdict: VerdictDiverged, Rebases: true}, rulePatchRebased
+	}
+	return Decision{Verdict: VerdictDiverged}, rulePatchUnreadChange
 }
 
 // decideSharedWrite judges a handle that reads the writes of other devices, as on any file server. Its device may still lack
 // the version that the handle was opened on.
-func decideSharedWrite(evidence Evidence, compare Comparer) Decision {
+func decideSharedWrite(evidence Evidence, compare Comparer) (Decision, *Rule) {
 	verdict := ClassifyBase(evidence.BaseEvidence)
-	if verdict == VerdictCurrent || !evidence.Patch.OverwritesData {
-		return Decision{}
+	if verdict == VerdictCurrent {
+		return Decision{}, rulePatchCurrent
+	} else if !evidence.Patch.OverwritesData {
+		return Decision{}, rulePatchAppend
 	}
-	decision := decideUnreadWrites(verdict, evidence.Patch, compare)
+	decision, rule := decideUnreadWrites(verdict, evidence.Patch, compare)
 	// An editor may read the file only to make a backup. A database locks, and reads each page that it writes.
 	if patch := evidence.Patch; decision.IsUnproven && patch.OverwritesMostData &&
 		(!patch.IsLocked || patch.OverwritesUnreadData || compare(CompareWrittenRanges) != OriginNewer) {
-		return markReplaced
+		return markReplaced, rulePatchRewrite
 	}
-	return decision
+	return decision, rule
 }
 
 // decideUnreadWrites judges the writes of a handle that follows the file's changes. The other evidence gives verdict, which
 // is not VerdictCurrent.
-func decideUnreadWrites(verdict Verdict, patch PatchEvidence, compare Comparer) Decision {
+func decideUnreadWrites(verdict Verdict, patch PatchEvidence, compare Comparer) (Decision, *Rule) {
 	switch origin := compare(CompareUnreadRanges); {
 	case origin == OriginNewer:
-		return Decision{IsUnproven: true}
+		return Decision{IsUnproven: true}, rulePatchRead
 	case origin != OriginOlder || verdict != VerdictDiverged:
-		return markReplaced
+		return markReplaced, rulePatchUncertain
 	}
 	return decideUnreadChange(patch, compare)
 }
 
 // decideUnreadChange judges a patch that overwrites a change which its device has certainly not read.
-func decideUnreadChange(patch PatchEvidence, compare Comparer) Decision {
+func decideUnreadChange(patch PatchEvidence, compare Comparer) (Decision, *Rule) {
 	switch {
 	// Locks order the writers of one office, whose database reads its header and then reuses free pages unread.
 	case patch.IsLocked && patch.HasRead && patch.IsLocalVersion:
-		return markReplaced
+		return markReplaced, rulePatchLocked
 	// So does a rollback journal's transaction in any office, whose reads may all come from its client's cache.
 	case patch.UsesJournal:
-		return markReplaced
+		return markReplaced, rulePatchJournal
 	// A database that locks another file reads the change counter of its header, and writes the next.
 	case patch.IsLocalVersion && compare(CompareUpdatedRanges) == OriginNewer:
-		return markReplaced
+		return markReplaced, rulePatchCounter
 	}
-	return Decision{Verdict: VerdictDiverged}
+	return Decision{Verdict: VerdictDiverged}, rulePatchUnreadChange
 }
 
 // decideAmongPrograms judges a whole save by a device that has the current version. If that is its own save, another of
 // its programs may continue a version that it had before. Only the content can show that.
-func decideAmongPrograms(evidence Evidence, compare Comparer) Decision {
+func decideAmongPrograms(evidence Evidence, compare Comparer) (Decision, *Rule) {
 	programs := evidence.Programs
 	presumed := Decision{IsUnproven: (programs.HasRepeatedUse || programs.MayBeSeveral) && !programs.KeepsHandle}
 	if !programs.MayBeSeveral { // A comparison would delay most repeated saves, and could only prevent the notice.
-		return presumed
+		return presumed, ruleCurrentRecord
 	}
 	origin := compare(CompareLastLoad)
 	if origin.HoldsChanges() {
-		return Decision{}
+		return Decision{}, ruleProgramContinues
 	}
 	// A lock file, or a handle that has stayed open since the last save, belongs to one program.
 	holdsDocument := evidence.Lock == LockCurrent || programs.KeepsHandle
 	undoesSave := origin == OriginOlder
 	if programs.IsSecondLoadUnseen { // Nearly every program opens its document several times.
 		if undoesSave && !holdsDocument {
-			return Decision{Verdict: VerdictAmbiguous, Notice: NoticeOwnSaves, Marks: true}
+			return Decision{Verdict: VerdictAmbiguous, Notice: NoticeOwnSaves, Marks: true}, ruleProgramUncertain
 		}
-		return presumed
+		return presumed, ruleProgramPresumed
 	}
 	// One program also undoes its own save. Another undoes the change that the device had loaded too, or has an edit of its own.
 	hasDiverged := false
@@ -303,31 +321,38 @@ func decideAmongPrograms(evidence Evidence, compare Comparer) Decision {
 	isSuspect := programs.HasLoadedSave && undoesSave || !programs.HasLoadedSave && !programs.FollowsSeveralSaves
 	switch {
 	case hasDiverged:
-		return Decision{Verdict: VerdictDiverged}
+		return Decision{Verdict: VerdictDiverged}, ruleProgramSecond
 	case holdsDocument || !isSuspect:
-		return presumed
+		return presumed, ruleProgramPresumed
 	}
-	return Decision{Verdict: VerdictAmbiguous, Notice: NoticeOwnSaves, Marks: true}
+	return Decision{Verdict: VerdictAmbiguous, Notice: NoticeOwnSaves, Marks: true}, ruleProgramUncertain
 }
 
 // decideDelete makes a copy only if the delete races a save or ends one, and a notice if the user may have meant an older
 // version. Any other asks for whatever the name holds to be discarded: users delete files that they never opened.
-func decideDelete(evidence Evidence) Verdict {
+func decideDelete(evidence Evidence) *Rule {
 	deleted := evidence.Delete
 	if deleted.WasSavedAside {
-		return VerdictDiverged
+		return ruleDeleteSavedAside
 	}
 	// A later edit has superseded the conflict copy that the user has merged.
 	isSupersededCopy := deleted.IsConflictCopy && evidence.Record == RecordOther
 	// The copy of a conflict copy would be recent too, so the file could never be deleted.
 	racesSave := evidence.ArrivedRecently && !deleted.IsConflictCopy
-	if (isSupersededCopy || racesSave) && !deleted.WasRead && !evidence.DiscardsBackup {
-		return VerdictDiverged
+	isUnread := !deleted.WasRead && !evidence.DiscardsBackup
+	switch {
+	case isSupersededCopy && isUnread:
+		return ruleDeleteSupersededCopy
+	case racesSave && isUnread:
+		return ruleDeleteRecentArrival
+	case deleted.Deferred == VerdictDiverged:
+		return ruleDeleteStaleSave
+	case deleted.Deferred == VerdictAmbiguous:
+		return ruleDeleteAmbiguousSave
+	case evidence.Record == RecordOther && !evidence.WasScanned && !evidence.DiscardsBackup:
+		return ruleDeleteUnloaded
 	}
-	if evidence.Record == RecordOther && !evidence.WasScanned && !evidence.DiscardsBackup {
-		return max(deleted.Deferred, VerdictAmbiguous)
-	}
-	return deleted.Deferred
+	return ruleDeletePlain
 }
 
 // DecideCollision returns the decision on version, which an edit that certainly lacks it replaces.

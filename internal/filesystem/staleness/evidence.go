@@ -268,7 +268,7 @@ func (t *Transaction) judgeReplacement(check *Check) (err error) {
 		})
 	}
 	check.origins = map[conflict.Comparison]conflict.Origin{}
-	check.Decision = conflict.Decide(*evidence, func(kind conflict.Comparison) conflict.Origin {
+	check.Decision = t.decide(*evidence, func(kind conflict.Comparison) conflict.Origin {
 		if err == nil && check.Incoming != nil { // After an error, the decision is discarded.
 			check.origins[kind], err = t.compareSave(check, kind)
 		}

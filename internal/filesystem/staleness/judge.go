@@ -156,7 +156,7 @@ func (t *Transaction) JudgeDelete(client localstate.Client, key namespace.Key, s
 	if err != nil {
 		return err
 	}
-	decision := conflict.Decide(evidence, conflict.CompareNothing)
+	decision := t.decide(evidence, conflict.CompareNothing)
 	if savedName != nil {
 		saved := Replacement{Client: client, DirectoryID: t.ResolveDirectoryID(savedName.DirectoryId), Version: namespace.CopyVersion(shown.Version)}
 		saved.Version.Name = savedName.Name

@@ -209,7 +209,7 @@ func (tracker *Tracker) recheckSave(ctx context.Context, recheck *record.SaveRev
 	if recheck.IsLockCurrent {
 		evidence.Lock = conflict.LockCurrent
 	}
-	decision := conflict.Decide(evidence, func(kind conflict.Comparison) (origin conflict.Origin) {
+	decision, rule := conflict.DecideWithRule(evidence, func(kind conflict.Comparison) (origin conflict.Origin) {
 		if err == nil {
 			origin, err = tracker.compareRechecked(ctx, compared, found, kind)
 		}
@@ -224,6 +224,7 @@ func (tracker *Tracker) recheckSave(ctx context.Context, recheck *record.SaveRev
 	// No sync is needed, because a crash repeats the recheck.
 	return tracker.host.UpdateIn(recheck.DirectoryId, func(t *Transaction) error {
 		t.removeRecheck(recheck)
+		t.countRule(rule)
 		if decision.Verdict != conflict.VerdictDiverged && !recheck.IsDelayed && recheck.AwaitsRecords && needsDelayedRecheck(found, recheck.Replaced) {
 			delayed := proto.CloneOf(recheck)
 			delayed.IsDelayed, delayed.WasCurrent = true, recheck.WasCurrent && decision.Verdict == conflict.VerdictCurrent

@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"sitefs/internal/filesystem/byterange"
@@ -129,6 +130,8 @@ type Tracker struct {
 	rechecks      recheckQueues
 	// serverCopies holds the recent server-side copies of versions that their clients have not loaded.
 	serverCopies kv.Cache[copyKey, *serverCopy]
+	// ruleCounts is indexed by conflict.Rule.Index.
+	ruleCounts []atomic.Int64
 }
 
 // Transaction is a Tracker within a transaction of its Host.
@@ -147,7 +150,7 @@ func New(config Config, host Host) *Tracker {
 		return platform.NewTimerQueue[uint64](config.Runtime, delay)
 	}
 	return &Tracker{
-		config: config, host: host,
+		config: config, host: host, ruleCounts: make([]atomic.Int64, len(conflict.ListRules())),
 		removals: removalTable{expiries: platform.NewTimerQueue[*removal](config.Runtime, savestep.GapTimeout)},
 		epochs:   epochTable{byMachine: map[machineKey]connectionEpoch{}},
 		rechecks: recheckQueues{fetching: newQueue(recheckDelay), comparing: newQueue(recheckDelay), delayed: newQueue(maxRecordDelay)},

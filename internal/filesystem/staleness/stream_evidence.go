@@ -115,7 +115,7 @@ func (t *Transaction) judgeStreamWrite(check *Check, write *record.StreamWrite) 
 	evidence.Name, evidence.WasJudged = conflict.ClassifyName(check.Key.Name, shown), write.WasJudged && evidence.Record != conflict.RecordBoth
 	evidence.CopiesAmbiguous = t.Tracker.copiesAmbiguous(t.View, check.Key)
 	evidence.KeepsOtherBytes, evidence.Patch = write.IsPartial, conflict.PatchEvidence{OverwritesData: true, IsLocked: write.IsLocked}
-	decision := conflict.Decide(evidence, func(conflict.Comparison) (origin conflict.Origin) {
+	decision := t.decide(evidence, func(conflict.Comparison) (origin conflict.Origin) {
 		if !mayRestoreEnd || written.Size == replaced.Size {
 			origin, err = t.compareFileStreams(saved, shown, write.Name)
 		}
@@ -163,7 +163,7 @@ func (t *Transaction) JudgeDirectoryStreams(client localstate.Client, directory 
 			return err
 		}
 		t.recordStreamWrite(use, localstate.HashStream(written.Data), int64(len(written.Data)))
-		decision := conflict.Decide(evidence, func(conflict.Comparison) conflict.Origin {
+		decision := t.decide(evidence, func(conflict.Comparison) conflict.Origin {
 			if replaced != nil && mayRestoreEnd && len(written.Data) > len(replaced.Data) {
 				return conflict.OriginUnknown
 			}

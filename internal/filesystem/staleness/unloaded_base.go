@@ -79,7 +79,7 @@ func (t *Transaction) judgeCarriedPatch(flush CarryingFlush, base UnloadedBase) 
 		IsLocked: base.IsLocked, HasRead: !base.PrecedesReads, IsLocalVersion: tracker.isLocalVersion(found, base.Version),
 	}
 	deviceID := namespace.NewAuthor(base.Client.User, base.Client.GUID, "").DeviceId
-	decision := conflict.Decide(evidence, func(kind conflict.Comparison) (origin conflict.Origin) {
+	decision := t.decide(evidence, func(kind conflict.Comparison) (origin conflict.Origin) {
 		ranges := base.Written
 		if kind == conflict.CompareUnreadRanges {
 			ranges = base.Unread
@@ -102,7 +102,7 @@ func (t *Transaction) judgeCarriedStreamWrite(flush CarryingFlush, base Unloaded
 	}
 	evidence.Handle, evidence.Patch.OverwritesData = conflict.HandleShared, true
 	evidence.Name = conflict.ClassifyName(flush.Name, base.Version)
-	return conflict.Decide(evidence, conflict.CompareNothing), err
+	return t.decide(evidence, conflict.CompareNothing), err
 }
 
 // judgeCarriedSave checks another device's whole save over base, on which flush builds. That device's own flush

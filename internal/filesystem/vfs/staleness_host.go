@@ -38,6 +38,9 @@ func (v *Volume) ImportLoadRecords(user, site string, records []*record.LocatedL
 	return v.staleness.ImportLoadRecords(user, site, records)
 }
 
+// GetRuleCounts is that of staleness.Tracker.
+func (v *Volume) GetRuleCounts() map[conflict.Rule]int64 { return v.staleness.GetRuleCounts() }
+
 // stalenessHost implements staleness.Host.
 type stalenessHost struct{ volume *Volume }
 

@@ -60,6 +60,9 @@ func (s *Service) collectSaves(m httpserver.Metrics) {
 	m.AddCounter("cut_off_saves", "Saves whose client disconnected before flushing.", float64(volume.CutOffSaveCount))
 	m.AddCounter("possibly_overwritten", "Versions reported as possibly overwritten.", float64(volume.PossiblyOverwrittenCount))
 	m.AddCounter("old_version_opens", "Opens that got an older cached version.", float64(volume.OldVersionOpenCount))
+	for rule, count := range s.site.Volume.GetRuleCounts() {
+		m.AddCounter("verdicts", "Verdicts on saves and deletes, by the rule that decided.", float64(count), "rule", rule.Name, "verdict", rule.Verdict.String())
+	}
 	const copiesHelp = "Conflict copies that this site made."
 	m.AddCounter("conflict_copies", copiesHelp, float64(volume.StaleOperationCount), "stage", "acknowledgement")
 	m.AddCounter("conflict_copies", copiesHelp, float64(uploader.ConflictCount), "stage", "upload")
