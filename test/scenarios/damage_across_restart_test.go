@@ -69,7 +69,7 @@ func TestSlowCheckOfRewrittenChunksSurvivesARestart(t *testing.T) {
 				c.runScript("wait 10s")
 				require.Zero(t, author.site.GetBacklog().PendingCount)
 				c.runScript(restartScript + "wait 10m; B crash")
-				require.False(t, author.site.Cache.HasOverdueCheck())
+				require.False(t, author.site.Cache.HasLateCheck())
 				require.Less(t, author.site.Cache.Statistics().JournalBytes, int64(4096))
 				c.runScript("B destroy; C heal; wait 5m")
 				reader.assertBytes("model", edited)

@@ -23,7 +23,7 @@ type bucketChecker struct{ *cluster }
 func (bucketChecker) CanCheckContent() bool { return true }
 
 func (c bucketChecker) CheckContent(ctx context.Context, check *record.ContentCheck) error {
-	return cache.RunContentCheck(ctx, platform.System{}, c.getStore(), c.bucket, check)
+	return cache.NewPackVerifier(platform.System{}).RunContentCheck(ctx, c.getStore(), c.bucket, check)
 }
 
 // startClusterWithOriginal returns a gateway with a checker, which has not cached "original".

@@ -10,13 +10,16 @@ import (
 )
 
 // contentChecker stands in for a relay's checks, with the delays and faults of the gateway's own requests.
-type contentChecker struct{ process *process }
+type contentChecker struct {
+	process  *process
+	verifier *cache.PackVerifier
+}
 
 func (c contentChecker) CanCheckContent() bool { return len(c.process.machine.sequencers) > 0 }
 
 func (c contentChecker) CheckContent(ctx context.Context, check *record.ContentCheck) error {
-	bucket := storeClient(c)
-	if err := cache.RunContentCheck(ctx, c.process, objectstore.WithPrefix(bucket, storePrefix), bucket, check); err != nil {
+	bucket := storeClient{c.process}
+	if err := c.verifier.RunContentCheck(ctx, objectstore.WithPrefix(bucket, storePrefix), bucket, check); err != nil {
 		return err
 	}
 	return platform.Sleep(ctx, c.process, c.process.machine.drawDelay())

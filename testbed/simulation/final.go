@@ -38,6 +38,9 @@ func (s *simulation) checkEnd() error {
 	if err := s.runReuseProbe(); err != nil {
 		return err
 	}
+	if err := s.runLateCheckProbe(); err != nil {
+		return err
+	}
 	if err := s.collectFinally(); err != nil {
 		return err
 	}
@@ -91,6 +94,9 @@ func (s *simulation) findDivergence() error {
 		}
 		if count := g.site.GetBacklog().PendingCount; count > 0 {
 			return fmt.Errorf("%s has %d pending changes", g.name, count)
+		}
+		if g.site.Cache.HasLateCheck() {
+			return fmt.Errorf("%s is checking reused chunks", g.name)
 		}
 		if intents, err := g.site.Index.ListOpenIntents(); err != nil || len(intents) > 0 {
 			return fmt.Errorf("%s has open intents %v (error %v)", g.name, intents, err) //nolint:errorlint // err may be nil.

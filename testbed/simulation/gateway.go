@@ -7,6 +7,7 @@ import (
 	"sitefs/internal/platform"
 	"sitefs/internal/platform/memdisk"
 	"sitefs/internal/server/site"
+	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/journal"
 	"sitefs/internal/storage/record"
 )
@@ -144,7 +145,7 @@ func (g *gatewayMachine) newSiteConfig(owner *process) site.Config {
 	if len(g.collectors) > 0 || g.uplink != nil { // The first process of a member precedes the collectors, and reopens its journal.
 		config.Cache.MaxResumeAge = maxResumeAge
 	}
-	config.Feed.Relays, config.Cache.Checker = relays{owner}, contentChecker{owner}
+	config.Feed.Relays, config.Cache.Checker = relays{owner}, contentChecker{owner, cache.NewPackVerifier(owner)}
 	config.Feed.Tuning, config.Maintenance, config.Index.ShardBytes = g.tuning, g.maintenance, 512
 	for _, sequencer := range g.sequencers {
 		config.Feed.Sequencers = append(config.Feed.Sequencers, dialer{owner, sequencer})

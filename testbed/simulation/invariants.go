@@ -119,6 +119,9 @@ func (m *machine) observePut(objectKey string, body []byte) {
 			m.afterPut()
 		}
 	}
+	if m.afterPut != nil && header.Path == damagedBaseName {
+		m.afterPut()
+	}
 	if m.afterOrderedPut != nil && strings.HasPrefix(header.Path, orderedDirectory+"/") {
 		m.afterOrderedPut()
 	}

@@ -106,7 +106,7 @@ type simulation struct {
 	upgradeTime time.Duration
 	// handoffRetention is the collectors' retention period for handoff versions, or 0 for the default.
 	handoffRetention time.Duration
-	// afterPut, if not nil, runs after each put of a save at a fixed name.
+	// afterPut, if not nil, runs after each put of a save at a fixed name, or at damagedBaseName.
 	afterPut func()
 	// afterOrderedPut, if not nil, runs after each put in orderedDirectory.
 	afterOrderedPut func()

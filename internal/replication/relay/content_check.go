@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"sitefs/internal/platform"
 	"sitefs/internal/replication/relay/relaypb"
 	"sitefs/internal/replication/transport"
-	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
@@ -53,5 +51,5 @@ func (s *Server) runCheck(ctx context.Context, request *relaypb.Request, body []
 		return err
 	}
 	defer s.checks.Release()
-	return cache.RunContentCheck(ctx, platform.System{}, objectstore.WithPrefix(s.monitor, s.Prefix), s.monitor, check)
+	return s.verifier.RunContentCheck(ctx, objectstore.WithPrefix(s.monitor, s.Prefix), s.monitor, check)
 }

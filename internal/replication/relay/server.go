@@ -21,6 +21,7 @@ import (
 	"sitefs/internal/replication/feed"
 	"sitefs/internal/replication/relay/relaypb"
 	"sitefs/internal/replication/transport"
+	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/index"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
@@ -66,6 +67,7 @@ type Server struct {
 	id           uint64
 	uploads      uploadTable
 	checks       *platform.Semaphore
+	verifier     *cache.PackVerifier
 	rebuilding   *semaphore.Weighted
 	broadcaster  broadcaster
 	peerWarnings rate.Sometimes
@@ -83,7 +85,7 @@ func NewServer(config ServerConfig) *Server {
 		ServerConfig: config, Counter: counter, monitor: objectstore.NewMonitor(counter, platform.System{}), hedgeBudget: rate.NewLimiter(hedgeBudgetBytesPerSecond, hedgeBudgetBytes),
 		id: platform.NewID(platform.System{}), uploads: uploadTable{byKey: map[string]*upload{}}, subscribers: map[uint64]*subscriber{}, peers: map[string]*peer{},
 		peerWarnings: rate.Sometimes{Interval: time.Minute}, checks: platform.NewSemaphore(platform.System{}, maxActiveCheckCount),
-		rebuilding: semaphore.NewWeighted(maxRebuildBytes),
+		rebuilding: semaphore.NewWeighted(maxRebuildBytes), verifier: cache.NewPackVerifier(platform.System{}),
 	}
 }
 
@@ -193,6 +195,8 @@ func (s *Server) execute(ctx context.Context, request *relaypb.Request, body []b
 	})
 	if errors.Is(err, context.Canceled) {
 		err = fmt.Errorf("the store has not answered within %s", silenceLimit)
+	} else if err == nil && request.IsPut {
+		s.verifier.AddRange(strings.TrimPrefix(request.Key, s.Prefix), object.Version, 0, int64(len(body)))
 	}
 	return object, err
 }

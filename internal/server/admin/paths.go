@@ -187,7 +187,7 @@ func (s *Service) GetTransfers(ctx context.Context, _ api.Empty) (api.Transfers,
 		transfers.OldestChangeID, transfers.NewestChangeID = 0, 0
 	}
 	// Changes from before a new index or a takeover, and saves whose check may still need their bytes, are the oldest and have no ID.
-	if isRepublishing || s.site.IsInheritanceUnrecorded() || s.site.Cache.HasOverdueCheck() {
+	if isRepublishing || s.site.IsInheritanceUnrecorded() || s.site.Cache.HasLateCheck() {
 		transfers.PendingCount, transfers.OldestChangeID, transfers.NewestChangeID = transfers.PendingCount+1, 0, 0
 	}
 	return transfers, err

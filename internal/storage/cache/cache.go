@@ -172,8 +172,10 @@ type Cache struct {
 	// throttleTime is when the store last throttled a download, or nil.
 	throttleTime atomic.Pointer[time.Time]
 
-	readHistory readHistory
-	sources     sourceIndex
+	readHistory    readHistory
+	sources        sourceIndex
+	verifier       *PackVerifier
+	lateCheckSlots *platform.Semaphore
 
 	hitBytes, missBytes, fetchedBytes, uploadedBytes, reusedBytes atomic.Int64
 	pushedPackCount                                               atomic.Int64
@@ -211,10 +213,13 @@ type Cache struct {
 	pendingPacks map[uint64]*PendingPacks
 	// pendingPins maps pin names to local content that is not promoted yet.
 	pendingPins map[string]uint64
-	// isCheckOverdue has the chunks of the checks that continue after their save. See rewrittenSet.
-	isCheckOverdue map[slab.Key]bool
-	// recoveredChecks are the overdue checks of an earlier process, until EnableStreaming.
-	recoveredChecks []*rewrittenSet
+	// lateCheckCount counts the checks that hold a local content. lastLateChecks has the last one for each pack ID.
+	lateCheckCount int
+	lastLateChecks map[string]*lateCheck
+	// isPackUnusable has the IDs of the packs that one of them can neither verify nor repair.
+	isPackUnusable map[string]bool
+	// recoveredChecks run the checks of an earlier process. They wait for EnableStreaming.
+	recoveredChecks []func()
 }
 
 // Open recovers the local content in config.Journal. The caller then retains what it still needs,
@@ -233,8 +238,10 @@ func Open(config Config) (*Cache, error) {
 		views:      lru.New[slab.Key, *view](maxViewCost, nil), flights: map[slab.Key]*flight{}, holds: map[holdKey]hold{},
 		largeManifestFetches: platform.NewSemaphore(config.Runtime, maxLargeManifestFetchCount),
 		accounts:             map[Writer]*account{},
-		expectedPacks:        map[string]platform.Event{}, pendingPacks: map[uint64]*PendingPacks{}, isCheckOverdue: map[slab.Key]bool{},
+		expectedPacks:        map[string]platform.Event{}, pendingPacks: map[uint64]*PendingPacks{},
+		lastLateChecks: map[string]*lateCheck{}, isPackUnusable: map[string]bool{}, lateCheckSlots: platform.NewSemaphore(config.Runtime, maxActiveLateCheckCount),
 	}
+	c.verifier = &PackVerifier{config.Runtime, cachedRangeTable{c}}
 	var err error
 	if c.items, err = openItems(config); err != nil {
 		return nil, err

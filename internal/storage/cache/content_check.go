@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"sitefs/internal/platform"
-	"sitefs/internal/storage/cache/chunker"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
@@ -22,8 +21,6 @@ const (
 	maxCheckedBytes    = 128 << 20
 	checkTimeout       = 20 * time.Second
 	parallelCheckCount = 2
-	// A check makes up to parallelCheckReadCount reads of about checkReadBytes at once.
-	checkReadBytes, parallelCheckReadCount = 2 << 20, 8
 )
 
 // ContentChecker has RunContentCheck run beside the bucket.
@@ -69,9 +66,9 @@ func hashLayout(manifest *record.Manifest) []byte {
 	return digest.Sum(nil)
 }
 
-// RunContentCheck reads the entry object of check and the chunks in its ranges, and returns nil if a reader would accept them.
+// RunContentCheck returns nil if a reader would accept the entry object of check and the chunks in its ranges.
 // store is under the sitefs prefix, and bucket is not.
-func RunContentCheck(ctx context.Context, runtime platform.Runtime, store, bucket objectstore.Store, check *record.ContentCheck) error {
+func (v *PackVerifier) RunContentCheck(ctx context.Context, store, bucket objectstore.Store, check *record.ContentCheck) error {
 	content := check.GetContent()
 	var checkedBytes int64
 	for _, part := range check.Ranges {
@@ -88,31 +85,15 @@ func RunContentCheck(ctx context.Context, runtime platform.Runtime, store, bucke
 		return fmt.Errorf("%s has content %x in other packs than expected", content.GetLocation().GetKey(), content.GetHash())
 	}
 	if manifest.Adopted != nil {
-		return checkAdoptedRanges(ctx, runtime, bucket, manifest, check.Ranges)
+		return checkAdoptedRanges(ctx, v.runtime, bucket, manifest, check.Ranges)
 	}
-	reads := planCheckReads(manifest, check.Ranges)
-	return platform.ForEach(ctx, runtime, len(reads), parallelCheckReadCount, func(ctx context.Context, index int) error {
-		key, options := locateCheckRead(reads[index])
+	return v.verifyChunks(ctx, func(ctx context.Context, key string, options objectstore.GetOptions, verify func(objectstore.Object) error) error {
 		object, err := store.Get(ctx, key, options)
 		if err != nil {
 			return err
 		}
-		return verifyCheckRead(reads[index], object)
-	})
-}
-
-func locateCheckRead(read *chunkRequest) (key string, options objectstore.GetOptions) {
-	first := read.members[0]
-	return record.FormatPackKey(first.PackId), objectstore.GetOptions{Offset: first.Offset, Length: read.size}
-}
-
-func verifyCheckRead(read *chunkRequest, object objectstore.Object) error {
-	for _, chunk := range read.members {
-		if _, err := chunker.DecodeChunk(object.Body, read.members[0].Offset, chunk); err != nil {
-			return err
-		}
-	}
-	return nil
+		return verify(object)
+	}, listChunksInRanges(manifest, check.Ranges))
 }
 
 // readCheckedManifest also verifies the inline chunks.
@@ -137,26 +118,15 @@ func readCheckedManifest(ctx context.Context, store objectstore.Store, content *
 	return manifest, err
 }
 
-// planCheckReads returns the reads of the packed chunks that overlap ranges.
-func planCheckReads(manifest *record.Manifest, ranges []*record.ByteRange) (reads []*chunkRequest) {
+// listChunksInRanges returns the chunks of manifest that overlap ranges.
+func listChunksInRanges(manifest *record.Manifest, ranges []*record.ByteRange) (chunks []*record.Chunk) {
 	v := newChunkedView(manifest)
-	isPlanned := map[string]bool{}
 	for _, part := range ranges {
 		for index := v.findChunk(part.Start); v.offsets[index] < part.End; index++ {
-			chunk := v.chunks[index]
-			location := fmt.Sprintf("%x %x %d", chunk.Hash, chunk.PackId, chunk.Offset)
-			if v.isInline(index) || isPlanned[location] {
-				continue
-			}
-			isPlanned[location] = true
-			if len(reads) == 0 || !reads[len(reads)-1].canAppend(chunk, checkReadBytes) {
-				reads = append(reads, &chunkRequest{})
-			}
-			last := reads[len(reads)-1]
-			last.members, last.size = append(last.members, chunk), last.size+chunk.StoredSize
+			chunks = append(chunks, v.chunks[index])
 		}
 	}
-	return reads
+	return chunks
 }
 
 // newChunkedView returns a view, which is in no cache, of a manifest that is not adopted.

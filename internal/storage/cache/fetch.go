@@ -267,6 +267,9 @@ func (c *Cache) runChunkRequest(manifest *record.Manifest, request *chunkRequest
 			}
 			items[index], request.chunks[keys[index]] = slab.Item{Key: keys[index], Data: data}, data
 		}
+		if manifest.Adopted == nil {
+			c.recordVerifiedRange(key, object.Version, options.Offset, request.size)
+		}
 		return nil
 	})
 	if IsStoredDamage(err) && manifest.Adopted == nil {

@@ -106,6 +106,7 @@ func (s *testSite) restart(retained ...*record.Content) *testSite {
 		site.Retain(content)
 	}
 	site.FinishRecovery()
+	site.resumeLateChecks()
 	return site
 }
 

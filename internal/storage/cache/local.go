@@ -36,6 +36,8 @@ type localContent struct {
 	draftChunks []*record.Chunk
 	// sourceChunks hold the packs of other files that a Prepare has used. checkedChunks are those that passed their check.
 	sourceChunks, checkedChunks []*record.Chunk
+	// isLateChecked has the chunks for which a lateCheck has been recorded.
+	isLateChecked map[chunkLocation]bool
 	// stream has packs that were sent before the first Prepare, which adopts them.
 	stream *stream
 	// uploadNumber is Cache.sealCount before the first of those packs was written.

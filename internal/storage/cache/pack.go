@@ -213,10 +213,14 @@ func (c *Cache) attemptPackPut(ctx context.Context, key string, body []byte) (er
 		}
 		return c.config.Store.Put(ctx, key, body, objectstore.Condition{IfAbsent: true})
 	}
+	var version objectstore.Version
 	if c.uploadedBytes.Load() == 0 {
-		_, err = objectstore.Hedge(ctx, c.config.Runtime, firstPackHedgeDelay, put)
+		version, err = objectstore.Hedge(ctx, c.config.Runtime, firstPackHedgeDelay, put)
 	} else {
-		_, err = put(ctx)
+		version, err = put(ctx)
+	}
+	if err == nil {
+		c.recordVerifiedRange(key, version, 0, int64(len(body)))
 	}
 	return err
 }
@@ -243,7 +247,7 @@ func (c *Cache) recoverUploadedPack(id journal.ID, data []byte) error {
 	}
 	local := c.contents[uploaded.LocalId]
 	if local != nil && len(uploaded.UncheckedChunks) > 0 {
-		return c.recoverOverdueCheck(id, &uploaded, local)
+		return c.recoverLateCheck(id, &uploaded, local)
 	}
 	if local == nil || c.config.Runtime.Now().Sub(time.Unix(0, uploaded.Time)).Abs() > c.config.MaxResumeAge {
 		c.config.Journal.Retire(id)

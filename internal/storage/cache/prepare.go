@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"sitefs/internal/platform"
@@ -18,8 +19,8 @@ func (c *Cache) Prepare(ctx context.Context, content, deltaBase *record.Content,
 	return c.prepare(ctx, content, deltaBase, payload, nil)
 }
 
-// PrepareStored is Prepare for content that an earlier process has put as stored. That process has checked the rewritten chunks,
-// or recorded that their check is overdue.
+// PrepareStored is Prepare for content that an earlier process has put as stored. That process has recorded the check
+// of the rewritten chunks.
 func (c *Cache) PrepareStored(ctx context.Context, content, stored *record.Content) (*record.Manifest, error) {
 	manifest, _, err := c.prepare(context.WithValue(ctx, checkedContentKey{}, true), content, stored, nil, nil)
 	return manifest, err
@@ -58,24 +59,22 @@ func (c *Cache) prepare(ctx context.Context, content, deltaBase *record.Content,
 		local = &localContent{extents: extentList{{size: stored.Size, base: stored}}}
 	}
 	// Another round is needed only if a cached manifest turns out to differ from the stored one, or a check fails.
-	for isSpeculative, reusesRewritten := true, true; ; isSpeculative = false {
+	for isSpeculative := true; ; isSpeculative = false {
 		bases, err := c.loadBases(ctx, local, deltaBase, isSpeculative)
 		if err != nil {
 			return nil, payload, err
 		}
-		if reusesRewritten {
-			bases.rewritten = &rewrittenSet{cache: c, local: local, isUsed: map[*record.Chunk]bool{}}
-		}
 		manifest, newPayload, err := c.prepareLocal(ctx, local, bases, payload, onSent)
-		if err != nil {
+		if err == nil {
+			return manifest, newPayload, nil
+		} else if !errors.Is(err, errUnconfirmedBase) {
 			return nil, payload, err
 		}
-		if c.confirmBases(ctx, bases, manifest) {
-			return manifest, newPayload, nil
-		}
-		reusesRewritten = reusesRewritten && bases.rewritten.confirm(ctx)
 	}
 }
+
+// errUnconfirmedBase ends an attempt whose manifest names packs that it may not.
+var errUnconfirmedBase = errors.New("a base or source is not stored as assumed")
 
 func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases baseSet, payload []byte, onSent sentObserver) (*record.Manifest, []byte, error) {
 	manifest := &record.Manifest{Size: local.extents.getSize()}
@@ -89,6 +88,7 @@ func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases bas
 		return nil
 	}
 	finish := func(err error) error { return err }
+	isRewritten, isUnusable := map[*record.Chunk]bool{}, c.collectUnusablePacks()
 	if manifest.Size > c.config.InlineBytes {
 		preparing := c.getPreparingLock(local)
 		if err := preparing.Acquire(ctx); err != nil {
@@ -110,27 +110,37 @@ func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases bas
 		finish = func(err error) error {
 			if err == nil {
 				bases.sources.startCheck(ctx, manifest)
-				if bases.rewritten != nil && ctx.Value(checkedContentKey{}) == nil {
-					c.startRewrittenCheck(bases, manifest)
-				}
 			}
-			return packs.finish(err, func(packIDs [][]byte) {
-				if onSent != nil && c.confirmBases(ctx, bases, manifest) {
+			// A cached manifest that is not the stored one may name collected packs, which a check would write again.
+			confirm := func() error {
+				if !c.confirmBases(ctx, bases, manifest) {
+					return errUnconfirmedBase
+				} else if ctx.Value(checkedContentKey{}) != nil {
+					return nil
+				}
+				return c.startLateCheck(ctx, local, bases, manifest, isRewritten)
+			}
+			err = packs.finish(err, func(packIDs [][]byte) {
+				if onSent != nil && confirm() == nil {
 					onSent(manifest, packIDs)
+					confirm = func() error { return nil }
 				}
 			})
+			if err != nil {
+				return err
+			}
+			return confirm()
 		}
 	}
-	isUnusable := bases.collectUnusableChunks()
 	err := source.split(ctx, func(next piece) error {
 		key := slab.Key(next.chunk.Hash)
 		hasBytes := next.data != nil || next.isPrehashed
 		if hasBytes {
 			checksums[key] = next.checksums
 		}
-		if existing := known[key]; existing != nil && (!hasBytes || !isUnusable[existing]) {
-			if hasBytes && bases.rewritten != nil {
-				bases.rewritten.isUsed[existing] = true
+		if existing := known[key]; existing != nil && (!hasBytes || !isUnusable[string(existing.PackId)]) {
+			if hasBytes {
+				isRewritten[existing] = true
 			}
 			manifest.Chunks = append(manifest.Chunks, existing)
 			c.reusedBytes.Add(existing.Size)

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -98,15 +96,8 @@ func (c *Cache) RepairPacks(ctx context.Context, manifest *record.Manifest) (rem
 
 // repairChunks is RepairPacks for chunks, whose bytes readChunk may have.
 func (c *Cache) repairChunks(ctx context.Context, chunks []*record.Chunk, readChunk func(*record.Chunk) []byte) (remainingDamage error) {
-	chunksByPack := map[string][]*record.Chunk{}
-	for _, chunk := range chunks {
-		if len(chunk.PackId) > 0 {
-			key := record.FormatPackKey(chunk.PackId)
-			chunksByPack[key] = append(chunksByPack[key], chunk)
-		}
-	}
-	for _, key := range slices.Sorted(maps.Keys(chunksByPack)) {
-		err := c.repairPack(ctx, key, chunksByPack[key], readChunk)
+	for _, members := range groupChunksByPack(chunks) {
+		err := c.repairPack(ctx, record.FormatPackKey(members[0].PackId), members, readChunk)
 		if err != nil && !IsStoredDamage(err) {
 			return err
 		}

@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -23,8 +24,6 @@ type baseSet struct {
 	ordered []*view
 	// contents has the stored content of each of ordered.
 	contents []*record.Content
-	// rewritten is nil if the rewritten chunks are uploaded again.
-	rewritten *rewrittenSet
 	// unconfirmed pairs cached views with the fetch of the entry object that they are assumed to match.
 	unconfirmed []unconfirmedView
 	// sources are the other files that the content turns out to share chunks with.
@@ -69,7 +68,7 @@ func (c *Cache) loadBases(ctx context.Context, local *localContent, deltaBase *r
 
 // confirmBases reports whether the cached manifests that manifest takes chunks from are those in the store.
 func (c *Cache) confirmBases(ctx context.Context, bases baseSet, manifest *record.Manifest) bool {
-	return bases.rewritten.confirm(ctx) && bases.sources.confirm(ctx) && !slices.ContainsFunc(bases.unconfirmed, func(assumed unconfirmedView) bool {
+	return bases.sources.confirm(ctx) && !slices.ContainsFunc(bases.unconfirmed, func(assumed unconfirmedView) bool {
 		if !haveCommonPack(assumed.view.manifest, manifest) {
 			return false
 		}
@@ -85,18 +84,11 @@ func haveCommonPack(first, second *record.Manifest) bool {
 	return slices.ContainsFunc(second.Chunks, func(chunk *record.Chunk) bool { return isInFirst[string(chunk.PackId)] })
 }
 
-// collectUnusableChunks returns the chunks of the bases if their rewritten ones are to be uploaded again.
-func (b baseSet) collectUnusableChunks() map[*record.Chunk]bool {
-	if b.rewritten != nil {
-		return nil
-	}
-	isUnusable := map[*record.Chunk]bool{}
-	for _, v := range b.ordered {
-		for _, chunk := range v.chunks {
-			isUnusable[chunk] = true
-		}
-	}
-	return isUnusable
+// collectUnusablePacks returns the IDs of the packs whose rewritten chunks are uploaded again.
+func (c *Cache) collectUnusablePacks() map[string]bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return maps.Clone(c.isPackUnusable)
 }
 
 // collectStoredChunks returns the chunks that local need not upload.

@@ -29,7 +29,7 @@ func (c *testChecker) CheckContent(ctx context.Context, check *record.ContentChe
 	for _, part := range check.Ranges {
 		c.checkedBytes += part.End - part.Start
 	}
-	return RunContentCheck(ctx, platform.System{}, c.store.Store, c.store.Store, check)
+	return NewPackVerifier(platform.System{}).RunContentCheck(ctx, c.store.Store, c.store.Store, check)
 }
 
 // newSiteWithSource returns a site that has read data, which another site has stored.

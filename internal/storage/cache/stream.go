@@ -60,10 +60,10 @@ type streamedPack struct {
 	err error
 }
 
-// EnableStreaming allows uploads before Prepare, and resumes overdue checks. The caller has checked that the store is the volume's.
+// EnableStreaming allows uploads before Prepare, and resumes late checks. The caller has checked that the store is the volume's.
 func (c *Cache) EnableStreaming() {
 	c.isStreamingEnabled.Store(true)
-	c.resumeOverdueChecks()
+	c.resumeLateChecks()
 }
 
 // AllowStreaming lets a large copy upload its new chunks behind the writer. It must precede the first
