@@ -1,25 +1,31 @@
 package vfs
 
 import (
+	"cmp"
+	"path"
+	"slices"
+	"strings"
+
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/record"
 )
 
-// A temporary file is not streamed if its directory exceeds one of these limits, since the manifest of
-// each large file there would have to be loaded.
+// These limit the other files that count as bases of a temporary file, since the manifest of each is loaded. The cache
+// finds a base that has been read here by its content, so they matter only for one that has not.
 const (
 	maxExaminedNameCount = 2000
-	maxLargeBaseCount    = 32
-	maxTotalBaseBytes    = 8 << 30
+	maxSiblingBaseCount  = 32
+	maxSiblingBaseBytes  = 8 << 30
 )
 
 // newBaseLister lists what file may replace: the earlier versions of its name and, if it is temporary,
-// the files that it could be renamed over.
+// the files that it is most likely to be renamed over.
 func (v *Volume) newBaseLister(file *node) cache.BaseLister {
-	return func() (bases []*record.Content, isComplete bool) {
+	return func() (bases []*record.Content, isUsable bool) {
 		var listedID uint64
+		var name string
 		err := v.readNode(file, func(view *replica.View) error {
 			key := file.getKey(view)
 			stored, err := view.GetLastStoredContent(key)
@@ -36,26 +42,39 @@ func (v *Volume) newBaseLister(file *node) cache.BaseLister {
 			} else if namespace.IsTemporary(key.Name) {
 				listedID = key.DirectoryID
 			}
-			isComplete = true
+			name, isUsable = key.Name, true
 			return err
 		})
 		if err == nil && listedID != 0 {
 			v.config.Replica.PreloadChildren(listedID, "", maxExaminedNameCount)
 			err = v.readIn(listedID, func(view *replica.View) error {
 				siblings, err := view.List(listedID, "", maxExaminedNameCount)
-				for _, sibling := range siblings {
-					bases = append(bases, sibling.Version.GetContent())
-				}
-				isComplete = len(siblings) < maxExaminedNameCount
+				bases = append(bases, selectSiblingBases(siblings, name)...)
 				return err
 			})
 		}
-		var largeCount, totalBytes int64
-		for _, base := range bases {
-			if base.GetSize() > cache.DefaultInlineBytes {
-				largeCount, totalBytes = largeCount+1, totalBytes+base.Size
-			}
-		}
-		return bases, err == nil && isComplete && largeCount <= maxLargeBaseCount && totalBytes <= maxTotalBaseBytes
+		return bases, err == nil && isUsable
 	}
+}
+
+// selectSiblingBases prefers the large files whose name, without its extension, is part of foldedName, and then the newest.
+func selectSiblingBases(siblings []replica.Node, foldedName string) (bases []*record.Content) {
+	var similar, others []*record.Version
+	for _, sibling := range siblings {
+		if version := sibling.Version; version.GetContent().GetSize() <= cache.DefaultInlineBytes {
+			continue
+		} else if stem := namespace.FoldName(strings.TrimSuffix(version.Name, path.Ext(version.Name))); strings.Contains(foldedName, stem) {
+			similar = append(similar, version)
+		} else {
+			others = append(others, version)
+		}
+	}
+	slices.SortStableFunc(others, func(first, second *record.Version) int { return cmp.Compare(second.SaveTime, first.SaveTime) })
+	var totalBytes int64
+	for _, version := range append(similar, others...) {
+		if len(bases) < maxSiblingBaseCount && totalBytes+version.Content.Size <= maxSiblingBaseBytes {
+			bases, totalBytes = append(bases, version.Content), totalBytes+version.Content.Size
+		}
+	}
+	return bases
 }

@@ -7,6 +7,8 @@ package cache
 const (
 	smallPacksPerPack = 4
 	smallPackCount    = 32
+	// The link keeps up with a writer while less than maxKeptUpPackCount full packs are in flight.
+	maxKeptUpPackCount = 4
 )
 
 // getPackBytes returns the size at which a pack is uploaded if startedCount packs of its content precede it.
@@ -21,4 +23,18 @@ func (c *Cache) getPackBytes(startedCount int, isAnnounced bool) int64 {
 func (w *packWriter) getPackBytes() int64 {
 	_, isAnnounced := w.ctx.Value(packObserverKey{}).(PackObserver)
 	return w.cache.getPackBytes(len(w.started), isAnnounced)
+}
+
+// getStreamedPackBytes is getPackBytes for a stream. While the link keeps up with the writer, what has not left at the close
+// delays the save, so packs stay small. hasCaughtUp means that no further chunk has been hashed.
+func (w *WorkingCopy) getStreamedPackBytes(hasCaughtUp bool) int64 {
+	c, s := w.cache, w.stream
+	if c.uploadWindow.GetUsedBytes() >= maxKeptUpPackCount*c.config.PackBytes {
+		return c.getPackBytes(len(s.packs), !s.isBacklog)
+	}
+	packBytes := c.getPackBytes(0, !s.isBacklog)
+	if hasCaughtUp && packBytes < c.config.PackBytes {
+		return packBytes * 3 / 4 // A write of packBytes yields slightly more or less.
+	}
+	return packBytes
 }

@@ -20,7 +20,7 @@ func TestPrehashedChunksGiveTheHashOfTheFinalBytes(t *testing.T) {
 				requireNoError(t, working.WriteAt(t.Context(), expected[offset:][:blockBytes], int64(offset)))
 			}
 			requireNoError(t, site.tasks.Wait())
-			if hashedBytes := working.prehasher.endOffset; hashedBytes < sizeBytes-site.getWindowBytes(0) {
+			if hashedBytes := working.prehasher.unhashed[0].start; hashedBytes < sizeBytes-site.getWindowBytes(0) {
 				t.Fatalf("%d bytes were hashed during the writes, expected all but one window of %d", hashedBytes, sizeBytes)
 			}
 			for _, offset := range []int{600, 50_000} {

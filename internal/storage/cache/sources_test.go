@@ -69,7 +69,7 @@ var sourceFaults = map[string]func(site *testSite, stored *record.Content){
 }
 
 func TestSaveAsUploadsOnlyItsEdit(t *testing.T) {
-	for _, size := range []int{6000, 100_000} { // Only the second is hashed while it is written.
+	for _, size := range []int{6000, 100_000} {
 		data := makeData(1, size)
 		site, checker, _ := newSiteWithSource(t, data)
 		edited := slices.Insert(slices.Clone(data), size/2, makeData(2, 50)...)

@@ -44,6 +44,8 @@ type splitter struct {
 	zeroChunks map[int64]*record.Chunk
 	prehashed  []prehashedChunk
 	buffer     []byte
+	// isPartial is set if the content may continue after extents.
+	isPartial bool
 	// onHashed, if not nil, receives runs of chunks that have been cut from written bytes, before they are visited.
 	onHashed func([]*record.Chunk)
 
@@ -133,7 +135,7 @@ func (s *splitter) checkPrediction(ctx context.Context, offset int64) ([]piece, 
 	length, part := int64(0), s.extents[s.extents.findIndex(offset)]
 	for index := s.predictedIndex; len(pieces) < s.predictedCount && part.blob != nil && length < maxPredictedBytes; index++ {
 		if index == len(s.previous.chunks) || !s.canReuseChunk(s.previous, index, offset+length) ||
-			offset+length+s.previous.chunks[index].Size > s.findWrittenEnd(offset+length) {
+			offset+length+s.previous.chunks[index].Size > s.extents.findWrittenEnd(offset+length, offset+length+s.previous.chunks[index].Size) {
 			break
 		}
 		pieces = append(pieces, piece{chunk: &record.Chunk{Size: s.previous.chunks[index].Size}, offset: offset + length})
@@ -153,17 +155,6 @@ func (s *splitter) checkPrediction(ctx context.Context, offset int64) ([]piece, 
 		s.predictedCount = 0
 	}
 	return pieces[:matchCount], err
-}
-
-// findWrittenEnd returns where the run of written bytes at offset ends, looking one chunk ahead.
-func (s *splitter) findWrittenEnd(offset int64) int64 {
-	for _, part := range s.extents.getRange(offset, offset+s.cache.sizes.GetMaxBytes(offset)) {
-		if part.blob == nil {
-			break
-		}
-		offset = part.getEnd()
-	}
-	return offset
 }
 
 // canReuseChunk reports whether the bytes of a chunk of v would be one chunk at offset too.
@@ -230,10 +221,13 @@ func (s *splitter) splitWindow(ctx context.Context, offset int64) ([]piece, erro
 		return nil, err
 	}
 	var pieces []piece
-	for start := offset; len(data) > 0 && (offset+length == size || int64(len(data)) >= sizes.GetMaxBytes(start)); {
+	for start, isLast := offset, offset+length == size && !s.isPartial; len(data) > 0; {
 		chunkBytes := len(data)
 		if !sizes.IsSingleChunk(size) {
 			chunkBytes = sizes.FindBoundary(data, start)
+		}
+		if !isLast && chunkBytes == len(data) && int64(chunkBytes) < sizes.GetMaxBytes(start) { // The boundary is beyond the window.
+			break
 		}
 		pieces = append(pieces, piece{chunk: &record.Chunk{Size: int64(chunkBytes)}, data: data[:chunkBytes]})
 		data, start = data[chunkBytes:], start+int64(chunkBytes)

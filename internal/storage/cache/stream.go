@@ -17,9 +17,9 @@ import (
 // names its packs until a Prepare adopts them, so the collector removes those of an abandoned file.
 // Each offset is sent at most once, which bounds the waste by the size of the file.
 
-// BaseLister returns the contents that a file may turn out to be a new version of. If isComplete is
-// false, the file is not streamed, because the store could already have most of it.
-type BaseLister func() (bases []*record.Content, isComplete bool)
+// BaseLister returns the contents that a file is most likely to turn out to be a new version of. If isUsable is
+// false, the file is not streamed.
+type BaseLister func() (bases []*record.Content, isUsable bool)
 
 type stream struct {
 	listBases BaseLister
@@ -34,8 +34,12 @@ type stream struct {
 	isStopped bool
 	packs     []*streamedPack
 
-	// The running task owns the other fields. isOmitted has the chunks of the bases and of packs.
-	isOmitted map[slab.Key]bool
+	// The running task owns the other fields. isOmitted has the chunks of the bases, which are loaded for the first pack, and of packs.
+	isOmitted                      map[slab.Key]bool
+	bases                          []*record.Content
+	hasListedBases, hasLoadedBases bool
+	// isSource has the contents that examined chunks have been found in.
+	isSource map[*record.Content]bool
 	// examinedCount prehashed chunks are omitted, sent, or in selected.
 	examinedCount int
 	selected      []selectedChunk
@@ -69,7 +73,7 @@ func (c *Cache) EnableStreaming() {
 // AllowStreaming lets a large copy upload its new chunks behind the writer. It must precede the first
 // write. listBases is called at most once, and observe for each pack, with no lock held.
 func (w *WorkingCopy) AllowStreaming(listBases BaseLister, observe PackObserver) {
-	w.stream = &stream{listBases: listBases, observe: observe, differ: differ{cache: w.cache}}
+	w.stream = &stream{listBases: listBases, observe: observe, isOmitted: map[slab.Key]bool{}, isSource: map[*record.Content]bool{}, differ: differ{cache: w.cache}}
 }
 
 // GetUnsentBytes returns how much of local content is in no uploaded pack, and 0 for other content.
@@ -134,7 +138,11 @@ func (w *WorkingCopy) startStreaming() {
 	s.cancel = cancel
 	c.startTask(func() {
 		defer cancel()
-		if err := w.streamChunks(ctx); err != nil {
+		if err := w.streamChunks(ctx); errors.Is(err, errUnstoredBase) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.cancel = nil // The next hashed window starts another task.
+		} else if err != nil {
 			s.stop() // Prepare uploads the rest, and reports the error if it persists.
 		}
 	})
@@ -142,19 +150,27 @@ func (w *WorkingCopy) startStreaming() {
 
 func (w *WorkingCopy) streamChunks(ctx context.Context) error {
 	c, s := w.cache, w.stream
-	if s.isOmitted == nil {
+	if s.hasListedBases && !s.hasLoadedBases {
 		if err := c.omitBaseChunks(ctx, s, w.listDraftChunks()); err != nil {
 			return err
 		}
 	}
-	for next, exists := w.takePrehashedChunk(); exists; next, exists = w.takePrehashedChunk() {
+	for next, isLast, exists := w.takePrehashedChunk(); exists; next, isLast, exists = w.takePrehashedChunk() {
+		key := slab.Key(next.hash)
+		c.omitSourceChunks(s, next.hash)
 		// A cached chunk is in the store, and probably in the version that this file will replace.
-		key, candidate := slab.Key(next.hash), selectedChunk{next, s.previousHash}
-		if s.previousHash = next.hash; s.isOmitted[key] || c.items.Contains(key) {
+		if !s.isOmitted[key] && !c.items.Contains(key) {
+			s.selected, s.selectedBytes = append(s.selected, selectedChunk{next, s.previousHash}), s.selectedBytes+next.size
+		}
+		if s.previousHash = next.hash; s.selectedBytes < w.getStreamedPackBytes(isLast) {
 			continue
 		}
-		s.isOmitted[key], s.selected, s.selectedBytes = true, append(s.selected, candidate), s.selectedBytes+next.size
-		if s.selectedBytes >= c.getPackBytes(len(s.packs), !s.isBacklog) {
+		if !s.hasLoadedBases {
+			if err := c.omitBaseChunks(ctx, s, w.listDraftChunks()); err != nil {
+				return err
+			}
+		}
+		if s.removeOmittedChunks(); s.selectedBytes >= w.getStreamedPackBytes(isLast) {
 			if err := w.streamSelected(ctx); err != nil {
 				return err
 			}
@@ -163,18 +179,31 @@ func (w *WorkingCopy) streamChunks(ctx context.Context) error {
 	return nil
 }
 
-// takePrehashedChunk returns the next chunk to examine. If there is none, the caller's task must end.
-func (w *WorkingCopy) takePrehashedChunk() (next prehashedChunk, exists bool) {
+// removeOmittedChunks removes from selected the chunks that are omitted or repeated.
+func (s *stream) removeOmittedChunks() {
+	isSelected := map[slab.Key]bool{}
+	s.selected = slices.DeleteFunc(s.selected, func(chunk selectedChunk) bool {
+		key := slab.Key(chunk.hash)
+		isRemoved := s.isOmitted[key] || isSelected[key]
+		if isSelected[key] = true; isRemoved {
+			s.selectedBytes -= chunk.size
+		}
+		return isRemoved
+	})
+}
+
+// takePrehashedChunk returns the next chunk to examine, and whether it is the last so far. If there is none, the caller's task must end.
+func (w *WorkingCopy) takePrehashedChunk() (next prehashedChunk, isLast, exists bool) {
 	s := w.stream
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	chunks := w.prehasher.listChunks()
 	if s.isStopped || s.examinedCount == len(chunks) {
 		s.cancel = nil
-		return next, false
+		return next, false, false
 	}
 	s.examinedCount++
-	return chunks[s.examinedCount-1], true
+	return chunks[s.examinedCount-1], s.examinedCount == len(chunks), true
 }
 
 // listDraftChunks returns the chunks that have been uploaded for the last draft of w. Prepare inherits them.
@@ -189,41 +218,15 @@ func (w *WorkingCopy) listDraftChunks() []*record.Chunk {
 	return slices.Concat(draft.draftChunks, draft.uploadedChunks)
 }
 
-func (c *Cache) omitBaseChunks(ctx context.Context, s *stream, draftChunks []*record.Chunk) error {
-	bases, isComplete := s.listBases()
-	if !isComplete {
-		return errors.New("the bases of the file are unknown")
-	}
-	bases = slices.DeleteFunc(bases, func(base *record.Content) bool { return base.GetSize() <= c.config.InlineBytes })
-	views := make([]*view, len(bases))
-	err := platform.ForEach(ctx, c.config.Runtime, len(bases), len(bases)+1, func(ctx context.Context, index int) error {
-		stored, err := c.requireStored(bases[index]) // An unstored base has the first claim on the link.
-		if err == nil {
-			views[index], err = c.loadView(ctx, stored)
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	s.differ.addBases(views...)
-	omitted := slices.Concat(s.resumedChunks, draftChunks)
-	for _, v := range views {
-		omitted = append(omitted, v.manifest.Chunks...)
-	}
-	s.isOmitted = make(map[slab.Key]bool, len(omitted))
-	for _, chunk := range omitted {
-		s.isOmitted[slab.Key(chunk.Hash)] = true
-	}
-	return nil
-}
-
 // streamSelected starts the put of the selected chunks that have not been overwritten. It waits for
 // the window behind every acknowledged save, and allocates nothing meanwhile.
 func (w *WorkingCopy) streamSelected(ctx context.Context) error {
 	c, s := w.cache, w.stream
 	selected, windowBytes := s.selected, int64(len(packMagic))+s.selectedBytes
 	s.selected, s.selectedBytes = nil, 0
+	for _, chunk := range selected {
+		s.isOmitted[slab.Key(chunk.hash)] = true
+	}
 	if err := c.uploadWindow.Acquire(ctx, windowBytes, math.MaxInt64/2); err != nil {
 		return err
 	}

@@ -82,6 +82,52 @@ func TestStreamedChunksAreSentOnce(t *testing.T) {
 	})
 }
 
+func TestStreamingPassesHolesAndReturnsToThem(t *testing.T) {
+	for name, hole := range map[string][2]int{"header": {0, 100}, "middle": {50_000, 60_000}, "first half": {0, 100_000}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store, expected := newTestStore(), makeData(1, streamedFileBytes)
+				site := newStreamingSite(t, store)
+				working := site.writeSlowly(expected[:hole[0]], listBases())
+				for _, part := range [][2]int{{hole[1], len(expected)}, hole} {
+					for offset := part[0]; offset < part[1]; offset += 5000 {
+						requireNoError(t, working.WriteAt(t.Context(), expected[offset:min(part[1], offset+5000)], int64(offset)))
+						synctest.Wait()
+					}
+				}
+				site.assertUploadedBytes(streamedFileBytes-2*site.config.PackBytes, streamedFileBytes+2048)
+				stored := site.upload(site.sealAndClose(working), nil)
+				site.assertUploadedBytes(streamedFileBytes, streamedFileBytes+2048)
+				newTestSite(t, store, Config{}).assertContent(stored, expected)
+				assert.Equal(t, newTestSite(t, newTestStore(), Config{}).publish(expected).Hash, stored.Hash)
+			})
+		})
+	}
+}
+
+func TestStreamResumesOnceItsBaseIsStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site, data := newStreamingSite(t, newTestStore()), makeData(1, streamedFileBytes)
+		base := site.save(nil, makeData(2, 10_000), 0)
+		working := site.writeSlowly(data, listBases(base))
+		defer working.Close()
+		site.assertUploadedBytes(0, 0)
+		site.upload(base, nil)
+		requireNoError(t, working.WriteAt(t.Context(), makeData(3, 5000), streamedFileBytes))
+		synctest.Wait()
+		site.assertUploadedBytes(streamedFileBytes, streamedFileBytes+16_000)
+	})
+}
+
+func TestPacksStaySmallWhileTheLinkKeepsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := newTestSite(t, newTestStore(), Config{ArePacksForwarded: func() bool { return true }})
+		site.EnableStreaming()
+		site.writeSlowly(makeData(1, streamedFileBytes), listBases()).Close()
+		site.assertUploadedBytes(streamedFileBytes-site.config.PackBytes/smallPacksPerPack, streamedFileBytes+1024)
+	})
+}
+
 func TestNothingIsStreamedThatTheStoreMayHave(t *testing.T) {
 	original := makeData(1, streamedFileBytes)
 	edited := slices.Insert(slices.Clone(original), 90_001, makeData(2, 2000)...)

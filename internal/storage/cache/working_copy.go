@@ -57,7 +57,7 @@ type WorkingCopy struct {
 
 // NewWorkingCopy returns a copy of base, or an empty file if base is nil. It moves no bytes.
 func (c *Cache) NewWorkingCopy(base *record.Content) *WorkingCopy {
-	w := &WorkingCopy{cache: c, modifying: platform.NewSemaphore(c.config.Runtime, 1), prehasher: &prehasher{}}
+	w := &WorkingCopy{cache: c, modifying: platform.NewSemaphore(c.config.Runtime, 1), prehasher: newPrehasher()}
 	w.origin = &origin{working: w}
 	if base.GetSize() > 0 {
 		w.shareRange(base, 0, 0, base.Size)
@@ -160,6 +160,7 @@ func (w *WorkingCopy) WriteAt(ctx context.Context, data []byte, offset int64) er
 		if err == nil {
 			written.offset = offset
 			w.overwrite(written)
+			w.skipHoleBefore(written.getEnd())
 			w.startPrehashing()
 		}
 		return err
