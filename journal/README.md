@@ -129,6 +129,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Parked features](parked-features.md)
 - [Leaving an overloaded relay](overloaded-relays.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Edits at full size](edits-at-full-size.md)
 - [Earlier results](earlier-results.md)
 - [The firm at full file sizes](full-sizes.md)
 - [A load with edits](load-with-edits.md)
