@@ -28,14 +28,18 @@ type describedSize struct {
 }
 
 // RecordSize records that client has been given sizeBytes as the size of key, by a request that must not wait.
-func (s *Selector) RecordSize(view *replica.View, key namespace.Key, client Client, sizeBytes int64) error {
-	state, err := s.config.States.GetState(view, key)
-	if err != nil || state.Served == nil || sizeBytes == namespace.DataSize(state.Served) {
+func (s *Selector) RecordSize(view *replica.View, key namespace.Key, client Client, sizeBytes int64, isOfFallback bool) error {
+	state, err := s.config.States.GetSharedState(view, key)
+	if err != nil || state.GetServed() == nil || sizeBytes == namespace.DataSize(state.Served) && !isOfFallback {
 		return err
 	}
 	shown, err := view.Lookup(key)
-	if s.resolveFallback(state.Served, shown.Version) != nil {
+	switch {
+	case s.resolveFallback(state.Served, shown.Version) == nil:
+	case !isOfFallback:
 		s.arrivals.describedSizes.add(describedSize{key, client.GUID, state.Served.SaveId}, s.now())
+	case s.config.IsStoreReachable():
+		s.addLister(key, client, state.Served, shown.Version)
 	}
 	return err
 }

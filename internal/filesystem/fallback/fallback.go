@@ -32,6 +32,8 @@ type Config struct {
 	IsStoreReachable func() bool
 	// IsLinkSilent reports whether the heartbeats of all sequencers and relays have stopped.
 	IsLinkSilent func() bool
+	// GetStoreSilence returns for how long the store has answered no request.
+	GetStoreSilence func() time.Duration
 	// IsIndexRebuilding reports whether the index may be older than what clients have seen.
 	IsIndexRebuilding func() bool
 	// MarkUsed receives the entry key of each file whose new versions should be pushed.
@@ -73,6 +75,8 @@ type Transaction interface {
 type OpenFiles interface {
 	// ReservesName reports whether an open file shows unsaved data at key.
 	ReservesName(key namespace.Key) bool
+	// IsReadingLater reports whether the device with clientGUID has the file at key open at a later version than served.
+	IsReadingLater(key namespace.Key, clientGUID [16]byte, served *record.Version) bool
 	// MayFollowAppends reports whether a handle of the file at key may go on to a longer version.
 	MayFollowAppends(key namespace.Key) bool
 	// PublishModification tells clients to read the file at key again.

@@ -3,80 +3,61 @@ package fallback
 import (
 	"context"
 	"slices"
-	"time"
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
 
-// A version whose size and write time a client has been given counts as served, so that no open gets an earlier one. An
-// outage fails its reads until it is cached, so a listing first waits for the fetch if an earlier version is cached.
+// While the next version of a cached file arrives, a listing or a query of attributes describes the cached one. Its device is then a
+// lister, whose read-only opens get that version too, because copy programs read as many bytes as they were told.
+// A head that has been described counts as served, so that no open gets an earlier version. An outage fails its reads until it is cached.
 
 // ListedHead is a head that a listing describes although the version served is an earlier one.
 type ListedHead struct {
 	key     namespace.Key
 	version *record.Version
-	// hadFallback means that the head is not cached, and that the version served is.
-	hadFallback bool
+	// needsFetch means that the listing must first wait for the head, because an outage would otherwise cost the cached version.
+	needsFetch bool
+	// isRecentArrival means that the head has come through the feed within replica.ArrivalWindow.
+	isRecentArrival bool
 }
 
-// WaitForPage fetches the heads that have a fallback, with one timeout for all pages and listings of the directory.
-func (s *Selector) WaitForPage(ctx context.Context, directoryID uint64, heads []ListedHead, prepareToBlock func()) (hasWaited bool) {
-	if !slices.ContainsFunc(heads, func(head ListedHead) bool { return head.hadFallback }) {
-		return false
-	}
-	startTime := s.now()
-	usedTime := s.arrivals.listingBudgets.addUse(directoryID, startTime, startTime)
-	hasWaited = s.waitForListedHeads(ctx, heads, maxListingWait-usedTime, prepareToBlock)
-	s.arrivals.listingBudgets.addUse(directoryID, startTime, s.now())
-	return hasWaited
+// Listing is a page of a directory, or the attributes of one file, that is about to be delivered.
+type Listing struct {
+	// DirectoryID is 0 for a query of attributes.
+	DirectoryID uint64
+	// FindHeads passes the entries to FindListedHead. It is called again after a wait.
+	FindHeads func(hasWaited bool) ([]ListedHead, error)
+	// PrepareToBlock is called before each wait.
+	PrepareToBlock func()
 }
 
-// WaitForQuery is WaitForPage for a query of one file's attributes, which has a timeout of its own.
-func (s *Selector) WaitForQuery(ctx context.Context, heads []ListedHead, prepareToBlock func()) (hasWaited bool) {
-	return s.waitForListedHeads(ctx, heads, maxListingWait, prepareToBlock)
+// RecordListing returns once no open can get an earlier version than those that listing describes.
+func (s *Selector) RecordListing(ctx context.Context, listing Listing) error {
+	heads, err := listing.FindHeads(false)
+	if err == nil && s.waitForArrivalEvents(ctx, heads, listing.PrepareToBlock) {
+		heads, err = listing.FindHeads(true)
+	}
+	if err != nil {
+		return err
+	}
+	var isOutdated bool
+	if listing.DirectoryID == 0 {
+		isOutdated = s.waitForListedHeads(ctx, heads, maxListingWait, listing.PrepareToBlock)
+	} else {
+		isOutdated = s.waitForPage(ctx, listing.DirectoryID, heads, listing.PrepareToBlock) && !s.config.IsStoreReachable()
+	}
+	if isOutdated {
+		if heads, err = listing.FindHeads(true); err != nil {
+			return err
+		}
+	}
+	return s.recordListedHeads(ctx, heads, listing.PrepareToBlock)
 }
 
-// waitForListedHeads fetches the heads that have a fallback. It returns when they are cached, when the store is unreachable,
-// or when the rate of the last attempt is too low to finish within timeout.
-func (s *Selector) waitForListedHeads(ctx context.Context, heads []ListedHead, timeout time.Duration, prepareToBlock func()) (hasWaited bool) {
-	var contents []*record.Content
-	for _, head := range heads {
-		if head.hadFallback {
-			contents = append(contents, head.version.Content)
-			s.prefetcher.Add(head.key, "", head.version.Content.GetSize())
-		}
-	}
-	if len(contents) == 0 {
-		return false
-	}
-	prepareToBlock()
-	countMissingBytes := func() (byteCount int64) {
-		for _, content := range contents {
-			byteCount += s.config.Cache.CountMissingBytes(content)
-		}
-		return byteCount
-	}
-	for ; timeout > 0; timeout -= outageFetchTimeout {
-		remainingCount := int64((timeout - 1) / outageFetchTimeout)
-		missingBytesBefore, deadline := countMissingBytes(), s.now().Add(min(timeout, outageFetchTimeout))
-		for len(contents) > 0 && s.now().Before(deadline) {
-			if err := s.FetchWithin(ctx, contents[0], deadline.Sub(s.now())); err != nil && !isPermanentFetchError(err) {
-				break
-			}
-			contents = contents[1:]
-		}
-		missingBytes := countMissingBytes()
-		if missingBytes == 0 || !s.config.IsStoreReachable() || missingBytes > remainingCount*(missingBytesBefore-missingBytes) {
-			break
-		}
-	}
-	return true
-}
-
-// RecordListedHeads durably makes heads the versions served.
-func (s *Selector) RecordListedHeads(ctx context.Context, heads []ListedHead, prepareToBlock func()) error {
+// recordListedHeads durably makes heads the versions served.
+func (s *Selector) recordListedHeads(ctx context.Context, heads []ListedHead, prepareToBlock func()) error {
 	if len(heads) == 0 {
 		return nil
 	}
@@ -90,7 +71,11 @@ func (s *Selector) RecordListedHeads(ctx context.Context, heads []ListedHead, pr
 		}
 		s.config.States.UpdateForRead(head.key.DirectoryID, func(t Transaction) error { return s.markServed(t, head) })
 	}
-	return s.config.States.Sync(ctx)
+	err := s.config.States.Sync(ctx)
+	for _, head := range heads {
+		s.announceToListers(head.key, head.version)
+	}
+	return err
 }
 
 // markServed is no use of the name, and so leaves the time of its state.
@@ -112,23 +97,57 @@ func (s *Selector) MayServeFallbacks(directoryID uint64) bool {
 	return !s.config.IsStoreReachable() || s.arrivals.containsDirectory(directoryID)
 }
 
-// FindFallback returns the version that an outage or a grace serves in place of the head of key, or nil.
-func (s *Selector) FindFallback(view *replica.View, key namespace.Key) (*record.Version, error) {
-	if s.config.IsStoreReachable() && !s.arrivals.isServingOld(key, s.now()) {
+// FindFallback returns the version that an outage or a grace serves to client in place of the head of key, or nil.
+func (s *Selector) FindFallback(view *replica.View, key namespace.Key, client Client) (*record.Version, error) {
+	entry, isReachable := s.arrivals.get(key), s.config.IsStoreReachable()
+	if isReachable && !entry.wasOldServed && len(entry.listers) == 0 {
 		return nil, nil
 	}
-	state, err := s.config.States.GetState(view, key)
-	if err != nil || state.Served == nil || s.config.Files.ReservesName(key) {
+	state, err := s.config.States.GetSharedState(view, key)
+	if err != nil || state.GetServed() == nil || s.config.Files.ReservesName(key) {
 		return nil, err
 	}
 	shown, err := view.Lookup(key)
+	wasGivenOld := entry.wasOldServed && entry.isRecent(s.now()) || slices.Contains(entry.listers, lister{client.GUID, state.Served.SaveId})
+	if isReachable && (!wasGivenOld || !s.mayListFallback(key, client, state, shown.Version)) {
+		return nil, err
+	}
 	return s.resolveFallback(state.Served, shown.Version), err
 }
 
-// FindListedHead examines an entry of a listing that has sizeBytes and writeTime. It returns neither result if that describes the
-// version served. It returns the fallback, which the entry must describe instead, if the head has a grace, as when it has arrived
-// after WaitForArrivals, or if an outage has been detected since the entry was made.
-func (s *Selector) FindListedHead(view *replica.View, key namespace.Key, sizeBytes, writeTime int64) (head *ListedHead, fallback *record.Version, err error) {
+// mayListFallback reports whether state.Served may be described to client in place of head, although the store is reachable.
+// A client that has been given head must not go back.
+func (s *Selector) mayListFallback(key namespace.Key, client Client, state *record.NameState, head *record.Version) bool {
+	return !slices.Contains(listPartialReaders(state), client.User) && s.hasListingGrace(key, client, state.Served, head)
+}
+
+func (s *Selector) hasListingGrace(key namespace.Key, client Client, served, head *record.Version) bool {
+	entry, now := s.arrivals.get(key), s.now()
+	return entry.hasListingGrace(served, head, now) &&
+		!s.arrivals.describedSizes.contains(describedSize{key, client.GUID, served.SaveId}, now) && !s.config.Files.IsReadingLater(key, client.GUID, served)
+}
+
+// isLister reports whether the device of client has been described choice.Version, and may still get it.
+func (s *Selector) isLister(key namespace.Key, client Client, choice Choice) bool {
+	return slices.Contains(s.arrivals.get(key).listers, lister{client.GUID, choice.Version.SaveId}) && s.hasListingGrace(key, client, choice.Version, choice.Withheld)
+}
+
+// addLister records that the device of client has been described served in place of head. That also starts the fetch of a name without a subscription.
+func (s *Selector) addLister(key namespace.Key, client Client, served, head *record.Version) {
+	added := lister{client.GUID, served.SaveId}
+	s.arrivals.update(key, true, func(entry *arrival) {
+		if !slices.Contains(entry.listers, added) {
+			entry.listers = append(entry.listers, added)
+		}
+	})
+	if !s.prefetcher.IsPending(key) {
+		s.prefetcher.Add(key, namespace.GetAuthorKey(head), head.Content.GetSize())
+	}
+}
+
+// FindListedHead examines an entry of a listing for client, which has the sizeBytes and writeTime of the head of key. It returns
+// neither result if those are also of the version served. It returns the fallback if the entry must describe that instead.
+func (s *Selector) FindListedHead(view *replica.View, key namespace.Key, client Client, sizeBytes, writeTime int64) (head *ListedHead, fallback *record.Version, err error) {
 	state, err := s.config.States.GetSharedState(view, key)
 	served := state.GetServed()
 	if served == nil || sizeBytes == namespace.DataSize(served) && writeTime == served.Metadata.GetWriteTime() || s.config.Files.ReservesName(key) {
@@ -138,11 +157,24 @@ func (s *Selector) FindListedHead(view *replica.View, key namespace.Key, sizeByt
 	if err != nil || !namespace.IsLive(shown.Version) || shown.Version.SaveId == served.SaveId {
 		return nil, nil, err
 	}
-	fallback = s.resolveFallback(served, shown.Version)
-	hasGrace := len(listPartialReaders(state)) == 0 && s.arrivals.hasGrace(key, s.now())
-	if fallback != nil && (hasGrace || !s.config.IsStoreReachable()) {
+	head = &ListedHead{key: key, version: shown.Version, isRecentArrival: shown.ArrivedRecently && !shown.IsPending}
+	switch fallback = s.resolveFallback(served, shown.Version); {
+	case fallback == nil:
+	case !s.config.IsStoreReachable():
 		s.AnnounceLater(key)
 		return nil, fallback, nil
+	case s.mayListFallback(key, client, state, shown.Version):
+		s.addLister(key, client, served, shown.Version)
+		return nil, fallback, nil
+	default:
+		head.needsFetch = !s.isDownloading(*head)
 	}
-	return &ListedHead{key: key, version: shown.Version, hadFallback: fallback != nil}, nil, nil
+	return head, nil, nil
+}
+
+// isDownloading reports whether head has had a grace, or is a local edit of a version that had one, and is arriving over a link that answers.
+func (s *Selector) isDownloading(head ListedHead) bool {
+	entry := s.arrivals.get(head.key)
+	hadGrace := entry.endsWith(head.version) || len(entry.versions) > 0 && !head.isRecentArrival
+	return hadGrace && s.prefetcher.IsPending(head.key) && s.isLinkResponsive()
 }

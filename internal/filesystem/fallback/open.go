@@ -3,7 +3,6 @@ package fallback
 import (
 	"context"
 	"slices"
-	"time"
 
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
@@ -15,7 +14,7 @@ type Open struct {
 	Client Client
 	Key    namespace.Key
 	// IsNamedStream is set if the open is not for the file's data, and Truncates if it empties its stream.
-	IsNamedStream, Truncates bool
+	IsNamedStream, Truncates, IsReadOnly bool
 	// MayFetch allows SelectVersion to set Uncached and to choose nothing. The caller then calls WaitForHead.
 	MayFetch bool
 	// Uncached is a head that has a cached predecessor. The caller releases its content.
@@ -27,6 +26,8 @@ type Open struct {
 
 	// prefersCached chooses the later of Uncached and Predecessor that is cached, unless the current head is.
 	prefersCached bool
+	// isByLister is set if the open gets Predecessor because its device has been described that version.
+	isByLister bool
 	// wasFetched is set once all of Uncached has been downloaded, whether or not the cache has kept it.
 	wasFetched bool
 	// predecessorKey is the name that the file had when Predecessor was set.
@@ -61,7 +62,9 @@ func (s *Selector) SelectVersion(open *Open, state *record.NameState, head *reco
 	case open.prefersCached && (served == nil || open.Key != open.predecessorKey) && !s.config.Cache.IsCached(head.Content):
 		return open.Predecessor // A colleague's save has moved or replaced the file during the wait.
 	case fallback != nil:
-		s.AnnounceLater(open.Key)
+		if !open.isByLister { // A lister gets its own event.
+			s.AnnounceLater(open.Key)
+		}
 		return Choice{fallback, head}
 	}
 	// Stored content outlives the local ID under which it was saved.
@@ -86,15 +89,18 @@ func (s *Selector) RecordOpen(ctx context.Context, open *Open, listVersionsInUse
 		s.prefetcher.Add(open.Key, "", open.Served.Content.GetSize())
 		return true
 	default:
-		s.recordServed(ctx, open.Key, open.Served)
+		s.RecordServed(ctx, open.Key, open.Served)
 	}
 	return false
 }
 
 // AnnounceLater publishes a modification of key once opens would no longer get its fallback.
-func (s *Selector) AnnounceLater(key namespace.Key) { s.arrivals.add(key, time.Time{}, true) }
+func (s *Selector) AnnounceLater(key namespace.Key) {
+	s.arrivals.update(key, true, func(entry *arrival) { entry.wasOldServed = true })
+}
 
-func (s *Selector) recordServed(ctx context.Context, key namespace.Key, served *record.Version) {
+// RecordServed makes served the version served at key, unless a later one is.
+func (s *Selector) RecordServed(ctx context.Context, key namespace.Key, served *record.Version) {
 	s.config.Cache.SyncContent(ctx, served.Content) // After a crash, the record must not name lost content.
 	var head *record.Version
 	s.config.States.UpdateForRead(key.DirectoryID, func(t Transaction) error {

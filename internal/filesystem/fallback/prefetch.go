@@ -80,15 +80,15 @@ func (s *Selector) ApplyChange(key namespace.Key, before, after *record.Version)
 		isServedReplaced, err = true, s.replaceServed(key, state.Served, before)
 	}
 	isLonger := namespace.DataSize(after) > namespace.DataSize(state.Served)
-	if isPinned || isLonger && s.getAge(state.Time) < recentUseInterval && s.config.Files.MayFollowAppends(key) {
+	isFollowed := isPinned || isLonger && s.getAge(state.Time) < recentUseInterval && s.config.Files.MayFollowAppends(key)
+	if isFollowed {
 		s.config.MarkUsed(key.ObjectKey())
-	} else if !s.isSubscribed(state) {
-		return err
 	}
-	if isServedReplaced && !s.config.Cache.IsCached(after.Content) {
-		s.arrivals.add(key, s.now().Add(graceInterval), false)
+	isFetchedAhead := isFollowed || s.isSubscribed(state)
+	s.arrivals.addVersion(key, after, isServedReplaced && before != nil, isFetchedAhead, s.now())
+	if isFetchedAhead {
+		s.prefetcher.Add(key, namespace.GetAuthorKey(after), after.Content.GetSize())
 	}
-	s.prefetcher.Add(key, namespace.GetAuthorKey(after), after.Content.GetSize())
 	return err
 }
 
@@ -133,8 +133,12 @@ func (s *Selector) fetchHead(ctx context.Context, key namespace.Key) {
 		s.config.Logger.Debug("cannot prefetch", "name", key.Name, "error", err)
 		return
 	}
+	defer s.arrivals.changed.Broadcast()
+	examined := s.arrivals.get(key)
 	if content, _ := s.config.Replica.GetShownContent(key); content == nil || s.config.Cache.IsCached(content) {
-		s.announceHead(key)
+		s.announceHead(key, examined)
+	} else {
+		s.announceToListers(key, head)
 	}
 }
 

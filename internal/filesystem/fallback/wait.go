@@ -6,14 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
 
-// This file makes opens and listings wait for a head that has a cached predecessor.
+// This file makes opens wait for a head that has a cached predecessor.
 
 const (
 	// outageFetchTimeout exceeds the time in which the cache detects an unreachable store.
@@ -21,10 +20,11 @@ const (
 	// A head gets maxAwaitedAttempts such timeouts, which stay below the 30 seconds that SMB clients
 	// wait at least.
 	maxAwaitedAttempts = 4
-	// A head that lacks over minStreamedBytes gets no attempts that are too few at the rate of the last one. The rate
-	// of a smaller head may show only a flapping link.
-	minStreamedBytes   = 64 << 20
-	fetchRetryInterval = 500 * time.Millisecond
+	// An open does not wait for a head that lacks over maxAwaitedBytes. Each of its reads waits for its own bytes.
+	maxAwaitedBytes = 32 << 20
+	// From maxResponsiveSilence on, an outage may have begun that is not yet detected.
+	maxResponsiveSilence = time.Second
+	fetchRetryInterval   = 500 * time.Millisecond
 )
 
 // WaitForHead fetches open.Uncached, and prepares open for a second SelectVersion. mayReadPredecessor says whether the
@@ -47,16 +47,24 @@ func (s *Selector) waitForUncached(ctx context.Context, open *Open, mayReadPrede
 	if refusesFallback {
 		return true
 	}
+	if open.isByLister = open.IsReadOnly && s.isLister(key, open.Client, open.Predecessor); open.isByLister {
+		return false
+	}
+	if s.isTooLargeToAwait(ctx, head) {
+		return true
+	}
 	attemptCount, timeout := maxAwaitedAttempts, outageFetchTimeout
-	hasGrace := len(open.partialReaders) == 0 && s.arrivals.hasGrace(key, s.now())
+	hasGrace := len(open.partialReaders) == 0 && s.arrivals.hasGrace(key, open.Uncached, s.now())
 	if hasGrace {
 		timeout = GraceFetchTimeout
 	} else if len(open.partialReaders) > 0 {
 		attemptCount = 1 // It only has to notice an outage.
 	}
 	// Counting attempts, and not time, keeps a pause of the process from ending the wait.
-	for remainingCount := attemptCount - 1; remainingCount >= 0; remainingCount-- {
-		missingBytesBefore := s.config.Cache.CountMissingBytes(head)
+	for range attemptCount {
+		if !s.config.IsStoreReachable() {
+			return false
+		}
 		err := s.fetchUntil(ctx, head, timeout, s.isLinkOutage)
 		if err == nil {
 			open.wasFetched = true
@@ -68,12 +76,26 @@ func (s *Selector) waitForUncached(ctx context.Context, open *Open, mayReadPrede
 		if hasGrace || s.isLinkOutage(err) || !s.config.IsStoreReachable() {
 			return false
 		}
-		missingBytes := s.config.Cache.CountMissingBytes(head)
-		if missingBytes > max(minStreamedBytes, int64(remainingCount)*(missingBytesBefore-missingBytes)) {
+		if s.config.Cache.CountMissingBytes(head) > maxAwaitedBytes {
 			break
 		}
 	}
 	return true
+}
+
+// isTooLargeToAwait reports whether head lacks over maxAwaitedBytes while the link answers. It fetches the manifest, without which an
+// edit of a large file would count as missing altogether.
+func (s *Selector) isTooLargeToAwait(ctx context.Context, head *record.Content) bool {
+	if s.config.Cache.CountMissingBytes(head) <= maxAwaitedBytes || !s.isLinkResponsive() {
+		return false
+	}
+	ctx, cancel := s.config.Runtime.WithTimeout(objectstore.WithForeground(ctx), GraceFetchTimeout)
+	defer cancel()
+	return s.config.Cache.LoadManifests(ctx, head) == nil && s.config.Cache.CountMissingBytes(head) > maxAwaitedBytes
+}
+
+func (s *Selector) isLinkResponsive() bool {
+	return s.config.GetStoreSilence() < maxResponsiveSilence && (s.config.IsLinkSilent == nil || !s.config.IsLinkSilent())
 }
 
 // isLinkOutage reports whether the cache has given up a fetch with err while the link is silent, which can be before the store counts
@@ -100,45 +122,6 @@ func (s *Selector) fetchUntil(ctx context.Context, content *record.Content, time
 		err := s.config.Cache.Fetch(ctx, content)
 		if err == nil || isFinal(err) || isPermanentFetchError(err) || !s.config.IsStoreReachable() || platform.Sleep(ctx, s.config.Runtime, fetchRetryInterval) != nil {
 			return err
-		}
-	}
-}
-
-// WaitForArrivals precedes a listing. It waits for a few seconds at most for the new versions of the cached files
-// that isListed accepts, and calls prepareToBlock before each wait.
-func (s *Selector) WaitForArrivals(ctx context.Context, directoryID uint64, isListed func(foldedName string) bool, prepareToBlock func()) {
-	names := slices.DeleteFunc(s.arrivals.listAwaitedNames(directoryID, s.now()), func(name string) bool { return !isListed(name) })
-	s.waitForArrivals(ctx, directoryID, names, prepareToBlock)
-}
-
-// WaitForArrival is WaitForArrivals for one name.
-func (s *Selector) WaitForArrival(ctx context.Context, key namespace.Key, prepareToBlock func()) (wasArriving bool) {
-	if entry, _ := s.arrivals.get(key); !entry.isAwaited(s.now()) {
-		return false
-	}
-	s.waitForArrivals(ctx, key.DirectoryID, []string{key.Name}, prepareToBlock)
-	return true
-}
-
-// waitForArrivals fetches the heads of the folded names, with one timeout for all.
-func (s *Selector) waitForArrivals(ctx context.Context, directoryID uint64, names []string, prepareToBlock func()) {
-	if len(names) == 0 {
-		return
-	}
-	timeout := GraceFetchTimeout
-	if s.arrivals.isGraceSuspended(s.now()) {
-		timeout = outageFetchTimeout
-	}
-	deadline := s.now().Add(timeout)
-	for _, name := range names {
-		key := namespace.Key{DirectoryID: directoryID, Name: name}
-		head, _ := s.config.Replica.GetShownContent(key) // The listing reports an error.
-		if head == nil || !s.config.IsStoreReachable() || s.config.Cache.IsCached(head) {
-			continue
-		}
-		prepareToBlock()
-		if remainingTime := deadline.Sub(s.now()); remainingTime <= 0 || s.FetchWithin(ctx, head, remainingTime) != nil {
-			s.arrivals.recordListingTimeout(key, s.now())
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 	}
 	h.preloadRecords()
 	s := &selection{options: options, mayStayPinned: mayStayPinned}
-	s.Open = fallback.Open{Client: getDevice(h.client), IsNamedStream: h.getStream() != "", Truncates: options.Truncate, MayFetch: !options.Truncate}
+	s.Open = fallback.Open{Client: getDevice(h.client), IsNamedStream: h.getStream() != "", Truncates: options.Truncate, IsReadOnly: !options.Write, MayFetch: !options.Truncate}
 	if err := h.attachAfterOverwriteStart(ctx, s); err != nil {
 		return err
 	}

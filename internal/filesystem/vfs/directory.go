@@ -250,7 +250,7 @@ func (h *directoryHandle) List(afterName string, limit int) (children []Info, er
 		if err != nil {
 			return err
 		}
-		return h.volume.describeFallbacks(view, id, children)
+		return h.volume.describeFallbacks(view, h.client, id, children)
 	})
 	return children, err
 }

@@ -182,7 +182,7 @@ func (h *fileHandle) describe() (info Info, hasStream bool, err error) {
 		if err != nil {
 			return err
 		}
-		fallback, err := h.volume.versions.FindFallback(view, h.node.getKey(view))
+		fallback, err := h.volume.versions.FindFallback(view, h.node.getKey(view), getDevice(h.client))
 		if err != nil {
 			return err
 		}

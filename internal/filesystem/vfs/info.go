@@ -33,7 +33,7 @@ func (v *Volume) Stat(client Client, path string) (info Info, err error) {
 		if info, exists = v.describeName(client, target.shown, v.findShownFile(target.key, target.shown.Version)); !exists {
 			return ErrNotFound
 		}
-		err = cmp.Or(v.addDerivedInfo(view, target.key.DirectoryID, &info), v.describeFallback(view, target.key.DirectoryID, &info))
+		err = cmp.Or(v.addDerivedInfo(view, target.key.DirectoryID, &info), v.describeFallback(view, client, target.key.DirectoryID, &info))
 		if err == nil && (target.key != requestedKey || info.IsDirectory && path != "") {
 			err = v.exchangeListedName(view, client, target.key.DirectoryID, &info, false)
 		}

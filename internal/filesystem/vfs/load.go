@@ -47,7 +47,9 @@ func (h *fileHandle) trackRead(ctx context.Context, offset, length int64) error 
 		return err
 	}
 	source, readBytes := h.countRead(offset, length)
-	h.syncIfComplete(ctx, offset, length)
+	if err := h.syncIfComplete(ctx, offset, length); err != nil {
+		return err
+	}
 	h.getReader().RecordCopyRead(offset, length)
 	if source == nil || h.isExchangedRemoteFile {
 		return nil

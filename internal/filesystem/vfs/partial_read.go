@@ -6,14 +6,21 @@ import (
 
 	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/storage/record"
 )
 
 // partialReadState holds the records that wait for a handle's reads. It is guarded by node.mu.
 type partialReadState struct {
-	// headKey is set until the user is recorded as a reader of the arriving head.
-	headKey *namespace.Key
+	// streamed is set if the handle reads a version as it arrives, and headKey until the user is recorded as a reader of that.
+	streamed *streamedVersion
+	headKey  *namespace.Key
 	// use is set until the handle has read more than a header.
 	use *pendingUse
+}
+
+type streamedVersion struct {
+	key     namespace.Key
+	version *record.Version
 }
 
 // checkPartialRead runs before a read of length bytes at offset returns.
@@ -44,32 +51,39 @@ func (h *fileHandle) recordFailedRead(ctx context.Context) error {
 }
 
 // syncIfComplete makes the cached data durable before the read returns with which the handle has all of it.
-// Of parallel reads, that need not be the one of the last byte.
-func (h *fileHandle) syncIfComplete(ctx context.Context, offset, length int64) {
+// Of parallel reads, that need not be the one of the last byte. A streamed version is then served, even if the cache had no room for it.
+func (h *fileHandle) syncIfComplete(ctx context.Context, offset, length int64) error {
 	h.node.mu.Lock()
-	version, delivered := h.getSnapshot().Version, &h.reads.delivered
+	version, delivered, streamed := h.getSnapshot().Version, &h.reads.delivered, h.partialRead.streamed
 	whole := byterange.Set{{Start: 0, End: namespace.DataSize(version)}}
 	isCompleted := h.stream == "" && !h.hasWritten && !slices.Equal(*delivered, whole)
 	if isCompleted {
 		delivered.Add(offset, offset+length)
-		isCompleted = slices.Equal(*delivered, whole) && offset+length < whole[0].End // readSegment syncs at the last byte.
+		isCompleted = slices.Equal(*delivered, whole)
 	}
 	h.node.mu.Unlock()
-	if isCompleted {
+	if isCompleted && streamed != nil {
+		h.volume.versions.RecordServed(ctx, streamed.key, streamed.version)
+		return h.volume.syncRecords(ctx)
+	}
+	if isCompleted && offset+length < whole[0].End { // readSegment syncs at the last byte.
 		h.volume.config.Cache.SyncContent(ctx, version.Content)
 	}
+	return nil
 }
 
 func (h *fileHandle) recordPartialReader(ctx context.Context, key namespace.Key) error {
 	err := h.volume.versions.RecordPartialReader(ctx, key, h.client.User)
 	if err == nil {
-		h.setPartialRead(nil)
+		h.node.mu.Lock()
+		defer h.node.mu.Unlock()
+		h.partialRead.headKey = nil
 	}
 	return err
 }
 
-func (h *fileHandle) setPartialRead(headKey *namespace.Key) {
+func (h *fileHandle) setStreamed(key namespace.Key, version *record.Version) {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
-	h.partialRead.headKey = headKey
+	h.partialRead.streamed, h.partialRead.headKey = &streamedVersion{key, version}, &key
 }

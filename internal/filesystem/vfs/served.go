@@ -77,7 +77,7 @@ func (h *fileHandle) recordUse(ctx context.Context, s *selection) {
 		defer h.expectUse(s)
 	}
 	if h.volume.versions.RecordOpen(ctx, &s.Open, h.listVersionsInUse) {
-		h.setPartialRead(&s.Key)
+		h.setStreamed(s.Key, s.Served)
 	}
 }
 

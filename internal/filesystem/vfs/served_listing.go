@@ -14,23 +14,23 @@ import (
 
 // describeFallback gives info, a file in directoryID, the size and write time of the version that an open gets.
 // Backup programs read as many bytes as a listing gave.
-func (v *Volume) describeFallback(view *replica.View, directoryID uint64, info *Info) error {
+func (v *Volume) describeFallback(view *replica.View, client Client, directoryID uint64, info *Info) error {
 	if info.IsDirectory || !v.versions.MayServeFallbacks(directoryID) {
 		return nil
 	}
-	cached, err := v.versions.FindFallback(view, namespace.NewKey(directoryID, info.Name))
+	cached, err := v.versions.FindFallback(view, namespace.NewKey(directoryID, info.Name), getDevice(client))
 	info.useDataOf(cached)
 	return err
 }
 
 // describeFallbacks is describeFallback for a sorted page of a listing.
-func (v *Volume) describeFallbacks(view *replica.View, directoryID uint64, page []Info) error {
+func (v *Volume) describeFallbacks(view *replica.View, client Client, directoryID uint64, page []Info) error {
 	if !v.versions.MayServeFallbacks(directoryID) {
 		return nil
 	}
 	indexes, err := listIndexesWithState(view, directoryID, page)
 	for _, index := range indexes {
-		err = cmp.Or(err, v.describeFallback(view, directoryID, &page[index]))
+		err = cmp.Or(err, v.describeFallback(view, client, directoryID, &page[index]))
 	}
 	return err
 }
@@ -77,20 +77,15 @@ func (h *directoryHandle) WaitForArrivals(ctx context.Context, isListed func(fol
 
 // WaitForArrival implements FileHandle.
 func (h *fileHandle) WaitForArrival(ctx context.Context, prepareToBlock func()) (wasArriving bool) {
-	return h.volume.versions.WaitForArrival(ctx, h.openedKey, prepareToBlock)
+	return h.volume.versions.WaitForArrivals(ctx, h.openedKey.DirectoryID, func(name string) bool { return name == h.openedKey.Name }, prepareToBlock)
 }
 
 // RecordListing implements DirectoryHandle.
 func (h *directoryHandle) RecordListing(ctx context.Context, page []Info, isListed func(foldedName string) bool, prepareToBlock func()) error {
-	v := h.volume
-	heads, err := v.findListedHeads(h.opened.Id, page, isListed)
-	if err == nil && v.versions.WaitForPage(ctx, h.opened.Id, heads, prepareToBlock) && !v.config.IsStoreReachable() {
-		heads, err = v.findListedHeads(h.opened.Id, page, isListed)
+	findHeads := func(bool) ([]fallback.ListedHead, error) {
+		return h.volume.findListedHeads(h.client, h.opened.Id, page, isListed)
 	}
-	if err != nil {
-		return err
-	}
-	return v.versions.RecordListedHeads(ctx, heads, prepareToBlock)
+	return h.volume.versions.RecordListing(ctx, fallback.Listing{DirectoryID: h.opened.Id, FindHeads: findHeads, PrepareToBlock: prepareToBlock})
 }
 
 // RecordQuery implements FileHandle.
@@ -101,27 +96,21 @@ func (h *fileHandle) RecordQuery(ctx context.Context, info *Info, prepareToBlock
 	if hasData {
 		return nil // OpenData has recorded its version.
 	}
-	heads, err := h.findQueriedHead(info)
-	if err == nil && h.volume.versions.WaitForQuery(ctx, heads, prepareToBlock) {
-		if *info, err = h.Info(); err == nil {
-			heads, err = h.findQueriedHead(info)
+	findHeads := func(hasWaited bool) (heads []fallback.ListedHead, err error) {
+		page := []Info{*info}
+		if hasWaited {
+			page[0], err = h.Info()
 		}
+		if err == nil {
+			heads, err = h.volume.findListedHeads(h.client, h.node.directoryID.Load(), page, func(string) bool { return true })
+			*info = page[0]
+		}
+		return heads, err
 	}
-	if err != nil {
-		return err
-	}
-	return h.volume.versions.RecordListedHeads(ctx, heads, prepareToBlock)
+	return h.volume.versions.RecordListing(ctx, fallback.Listing{FindHeads: findHeads, PrepareToBlock: prepareToBlock})
 }
 
-// findQueriedHead is findListedHeads for a result of Info.
-func (h *fileHandle) findQueriedHead(info *Info) ([]fallback.ListedHead, error) {
-	page := []Info{*info}
-	heads, err := h.volume.findListedHeads(h.node.directoryID.Load(), page, func(string) bool { return true })
-	*info = page[0]
-	return heads, err
-}
-
-func (v *Volume) findListedHeads(directoryID uint64, page []Info, isListed func(string) bool) (heads []fallback.ListedHead, err error) {
+func (v *Volume) findListedHeads(client Client, directoryID uint64, page []Info, isListed func(string) bool) (heads []fallback.ListedHead, err error) {
 	err = v.readIn(directoryID, func(view *replica.View) error {
 		id := view.ResolveDirectoryID(directoryID)
 		if err := view.LockDirectory(id); err != nil {
@@ -132,12 +121,13 @@ func (v *Volume) findListedHeads(directoryID uint64, page []Info, isListed func(
 		for position := 0; position < len(indexes) && err == nil; position++ {
 			info := &page[indexes[position]]
 			key := namespace.NewKey(id, info.Name)
-			if info.IsDirectory || info.Fallback != nil || !isListed(key.Name) {
+			if info.IsDirectory || !isListed(key.Name) {
 				continue
 			}
+			info.RemoveFallback()
 			var head *fallback.ListedHead
 			var cached *record.Version
-			if head, cached, err = v.versions.FindListedHead(view, key, info.Size, info.WriteTime); head != nil {
+			if head, cached, err = v.versions.FindListedHead(view, key, getDevice(client), info.Size, info.WriteTime); head != nil {
 				heads = append(heads, *head)
 			}
 			info.useDataOf(cached)
@@ -154,10 +144,10 @@ type SizeRecorder interface {
 }
 
 func (h *fileHandle) RecordSize(info *Info) {
-	if info.Fallback != nil || h.getStream() != "" {
+	if h.getStream() != "" {
 		return
 	}
 	_ = h.volume.readNode(h.node, func(view *replica.View) error { // The next open reports an error.
-		return h.volume.versions.RecordSize(view, h.node.getKey(view), getDevice(h.client), info.Size)
+		return h.volume.versions.RecordSize(view, h.node.getKey(view), getDevice(h.client), info.Size, info.Fallback != nil)
 	})
 }

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"slices"
 
 	"sitefs/internal/filesystem/fallback"
 	"sitefs/internal/filesystem/localstate"
@@ -18,6 +19,7 @@ func (v *Volume) newSelector() *fallback.Selector {
 		Runtime: c.Runtime, Replica: c.Replica, Cache: c.Cache, Pins: c.Pins, Logger: c.Logger,
 		States: nameStateStore{v}, Files: openFileTable{v}, RefreshInterval: localstate.RefreshInterval,
 		IsStoreReachable: c.IsStoreReachable, IsLinkSilent: c.IsLinkSilent, IsIndexRebuilding: c.IsIndexRebuilding, MarkUsed: c.MarkUsed,
+		GetStoreSilence: c.Cache.GetStoreSilence,
 	})
 }
 
@@ -77,6 +79,16 @@ func (f openFileTable) ReservesName(key namespace.Key) bool {
 
 func (f openFileTable) MayFollowAppends(key namespace.Key) bool {
 	return f.volume.mayFollowAppends(key)
+}
+
+func (f openFileTable) IsReadingLater(key namespace.Key, clientGUID [16]byte, served *record.Version) bool {
+	return slices.ContainsFunc(f.volume.listFiles(key), func(file *node) bool {
+		file.mu.Lock()
+		defer file.mu.Unlock()
+		return slices.ContainsFunc(file.handles, func(h *fileHandle) bool {
+			return h.client.GUID == clientGUID && h.partialRead.streamed != nil && namespace.IsLater(h.partialRead.streamed.version, served)
+		})
+	})
 }
 
 func (f openFileTable) PublishModification(key namespace.Key) {

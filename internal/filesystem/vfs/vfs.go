@@ -186,12 +186,12 @@ type Handle interface {
 // DirectoryHandle is the Handle of a live directory.
 type DirectoryHandle interface {
 	Handle
-	// WaitForArrivals precedes a listing, so that it describes the versions that opens get. It waits for a few seconds at
-	// most for the new versions of cached files that isListed accepts, and calls prepareToBlock before each wait.
+	// WaitForArrivals precedes a listing. After a start, or if the store is failing their fetches, it waits for a few seconds
+	// for the new versions of cached files that isListed accepts, and calls prepareToBlock before each wait.
 	WaitForArrivals(ctx context.Context, isListed func(foldedName string) bool, prepareToBlock func())
 	// RecordListing precedes the delivery of page, a sorted result of List or Stat, to a client. From then on, no open gets
-	// a version earlier than those of the entries that isListed accepts. It waits for the fetch of a version
-	// whose predecessor is cached, and may give an entry a Fallback instead.
+	// a version earlier than those of the entries that isListed accepts. An entry whose next version is arriving gets
+	// a Fallback, which the device's read-only opens then get too. It waits only for an overdue version that was not being fetched.
 	RecordListing(ctx context.Context, page []Info, isListed func(foldedName string) bool, prepareToBlock func()) error
 }
 

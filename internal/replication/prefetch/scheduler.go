@@ -23,11 +23,13 @@ type Scheduler struct {
 	mu       sync.Mutex
 	queue    priority.Queue[namespace.Key]
 	isQueued map[namespace.Key]bool
+	// pendingCounts holds the number of queued and running fetches of each name that has any.
+	pendingCounts map[namespace.Key]int
 }
 
 // NewScheduler returns a Scheduler that calls fetch from tasks in workers, until lifetime ends.
 func NewScheduler(lifetime context.Context, runtime platform.Runtime, workers *platform.Group, fetch func(context.Context, namespace.Key)) *Scheduler {
-	return &Scheduler{runtime: runtime, lifetime: lifetime, workers: workers, fetch: fetch, isQueued: map[namespace.Key]bool{}}
+	return &Scheduler{runtime: runtime, lifetime: lifetime, workers: workers, fetch: fetch, isQueued: map[namespace.Key]bool{}, pendingCounts: map[namespace.Key]int{}}
 }
 
 // Add queues a fetch of key, unless one is queued already. It does not block.
@@ -38,8 +40,16 @@ func (s *Scheduler) Add(key namespace.Key, author string, sizeBytes int64) {
 		return
 	}
 	s.isQueued[key] = true
+	s.pendingCounts[key]++
 	s.queue.Add(author, sizeBytes, s.runtime.Now(), key)
 	s.startFetches()
+}
+
+// IsPending reports whether key has a queued or running fetch.
+func (s *Scheduler) IsPending(key namespace.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pendingCounts[key] > 0
 }
 
 // startFetches requires mu.
@@ -51,6 +61,9 @@ func (s *Scheduler) startFetches() {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.queue.Remove(job)
+			if s.pendingCounts[job.Value]--; s.pendingCounts[job.Value] == 0 {
+				delete(s.pendingCounts, job.Value)
+			}
 			s.startFetches()
 			return nil
 		})

@@ -27,6 +27,7 @@ type Download struct {
 	promoted    context.Context
 	promote     context.CancelFunc
 	isThrottled atomic.Bool
+	hasFailed   atomic.Bool
 	// receiveCount counts the calls of ReportReceived.
 	receiveCount atomic.Int64
 }
@@ -54,11 +55,15 @@ func (d *Download) Promote() { d.promote() }
 func ReportResult(ctx context.Context, err error) {
 	if download := getDownload(ctx); download != nil {
 		download.isThrottled.Store(errors.Is(err, ErrThrottled))
+		download.hasFailed.Store(err != nil)
 	}
 }
 
 // IsThrottled reports whether the last attempt ended with ErrThrottled, and the store has not begun to answer another.
 func (d *Download) IsThrottled() bool { return d.isThrottled.Load() }
+
+// HasFailed reports whether the last attempt that has ended had an error.
+func (d *Download) HasFailed() bool { return d.hasFailed.Load() }
 
 // ReportReceived tells the Download of ctx, if it has one, that bytes of a response have arrived.
 func ReportReceived(ctx context.Context) {

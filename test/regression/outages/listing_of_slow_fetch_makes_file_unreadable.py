@@ -16,7 +16,7 @@ def run_case(cluster):
     require(bob.read_label(PATH) == "version 1", "bob's site caches version 1")
     alice.save_file(PATH, "version 2", NEXT_SIZE)
     require(wait_until(lambda: bob.get_head_size(PATH) == NEXT_SIZE, 60), "bob's site learns of version 2")
-    time.sleep(20)
+    time.sleep(30)  # An earlier listing describes version 1.
     if not IS_CONTROL:
         bob.list_directory("project")
     cluster.apply_fault("partition", 1)
