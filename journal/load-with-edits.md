@@ -41,3 +41,19 @@ Release 5c889882, three `wan` sites, 7 saves/s for 60 s, one run each, on three 
 
 Every notice is of a possibly overwritten version, although each editor reads the file just before it saves. The load has one user, whose messages are merged.
 The second run also failed, on [a delta that did not decode](bugs/delta-of-group.md).
+
+`large-save` on the same release and cores:
+
+| Case | First byte, s | Whole read (floor), s | Also |
+|---|---|---|---|
+| 1% of 20 MiB, three versions | 0.86 to 1.09 | 1.04 to 1.27 (0.35) | |
+| 1% of 100 MiB, three versions | 1.19 to 1.82 | 2.10 to 2.73 (1.08) | |
+| 1% of 20 MiB, bucket only | 7.05 | 7.23 (0.35) | The saver's site received 18.8 MiB |
+| 96 MiB at 4 MiB/s, 20 Mbit/s down | 31.0 | 32.9 (16.4) | 143 MiB received; six opens got the old version; a listing took 14.6 s |
+| 32 MiB at 4 MiB/s, 50 Mbit/s up, 33 siblings, header last | 6.25 | 6.54 (0.46) | |
+
+An edit usually cost 1.5 to 2 times its changed bytes on each link. One version in six had 4 to 7 MiB more in both directions, which fits the padding of the transport's rate probes.
+
+## Cost
+
+After 1,000 edits, a file of 10 MB has 777 extents and one of 300 MB has 4,299. Their next edits take 29 and 121 µs to draw, and 15 and 86 kB to send to a worker, which generates 3 to 4 GB/s.
