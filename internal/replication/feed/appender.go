@@ -93,7 +93,7 @@ func (a *appender) isHealthy() bool {
 	if a.hasResponseWithin(timeout) && !isWithin(a.runtime, a.foreignTime, contentionWindow) {
 		timeout = max(timeout, overdueAge)
 	}
-	return a.isLocated && (a.blockedSince.IsZero() || isWithin(a.runtime, a.blockedSince, timeout))
+	return a.isLocated && a.guard.getFailure() == nil && (a.blockedSince.IsZero() || isWithin(a.runtime, a.blockedSince, timeout))
 }
 
 func (a *appender) getBlockedTimeout() time.Duration {

@@ -48,7 +48,7 @@ func (c *Client) writeInbox(ctx context.Context) error {
 			return err
 		}
 		var submissions []*record.Submission
-		if _, needsBucket := c.getBucketWait(); needsBucket && !c.isSweeper() {
+		if _, needsBucket := c.getBucketWait(); needsBucket && !c.isSweeper() && c.GetRollback() == nil {
 			submissions = c.publisher.sealAfter(0, maxUnappliedBytes)
 		}
 		if count := len(submissions); count > 0 && (submissions[count-1].Number > writtenNumber || !isWithin(c.runtime, writeTime, inboxRewriteInterval)) {
@@ -112,7 +112,7 @@ func (c *Client) sweepInbox(ctx context.Context) error {
 		if isSweeper := c.isSweeper() && c.getActiveSession() == nil; isSweeper || shouldAppend {
 			// A gateway that has only site status to publish does not pay for a listing.
 			isOwn, err := c.appendSweep(ctx, reader, isSweeper || !c.isFeedIdle())
-			if err != nil && !errors.Is(err, ErrTrimmed) {
+			if err != nil && !errors.Is(err, ErrTrimmed) && !c.log.guard.isCauseOf(ctx, err) {
 				return err
 			}
 			pause = minSweepInterval - c.runtime.Now().Sub(start).Abs()

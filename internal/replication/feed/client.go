@@ -42,7 +42,7 @@ type ClientConfig struct {
 	Runtime platform.Runtime
 	Store   objectstore.Store
 	Site    string
-	// VolumeID, if set, makes sequencers of other volumes refuse this client.
+	// VolumeID, if set, makes sequencers of other volumes refuse this client, and is expected in the volume object.
 	VolumeID uint64
 	State    StateMachine
 	Index    Index
@@ -139,6 +139,8 @@ func NewClient(config ClientConfig) *Client {
 	c.commitWaiters, c.commitWindow = platform.NewPoller(c.progress), newCommitWindow(runtime)
 	c.publisher = newPublisher(c)
 	c.follower = newFollower(c)
+	c.log.guard = newRollbackGuard(c.log, config.VolumeID, c.follower.getReceivedBatch)
+	c.log.guard.skipTo(c.follower.startCursor.Position)
 	return c
 }
 
@@ -147,7 +149,7 @@ func NewClient(config ClientConfig) *Client {
 func (c *Client) Run(ctx context.Context) error {
 	tasks := []func(context.Context) error{
 		c.log.renewFloorLease, c.follower.applyBatches, c.follower.pollBucket, c.writeInbox, c.sweepInbox, c.resolveIntents,
-		c.serveRepublishRequests,
+		c.serveRepublishRequests, c.watchBucket, c.checkPacksAfterRollback,
 	}
 	for index := range c.config.Sequencers {
 		tasks = append(tasks, func(ctx context.Context) error { return c.maintainSession(ctx, index) })

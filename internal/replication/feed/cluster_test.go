@@ -52,6 +52,7 @@ func runCluster(t *testing.T, test func(*cluster)) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		c := &cluster{T: t, ctx: ctx, random: testseed.NewRand(t), storeLatency: 30 * time.Millisecond, requestCounts: map[string]int{}}
 		c.store = memstore.New(func() time.Time { return time.Now().Add(time.Duration(c.storeClockLead.Load())) })
+		c.putVolume(testVolumeID)
 		defer time.Sleep(time.Minute) // Lets requests in flight end.
 		defer c.tasks.Wait()
 		defer cancel()
@@ -203,7 +204,7 @@ type sequencerNode struct {
 func (c *cluster) addSequencers(count int) {
 	for range count {
 		n := c.newNode(0)
-		s := &sequencerNode{n, NewSequencer(SequencerConfig{Runtime: platform.System{}, Store: n, VolumeID: 7, Tuning: c.tuning})}
+		s := &sequencerNode{n, NewSequencer(SequencerConfig{Runtime: platform.System{}, Store: n, VolumeID: testVolumeID, Tuning: c.tuning})}
 		c.sequencers = append(c.sequencers, s)
 		c.tasks.Go(func() {
 			if err := s.Run(n.ctx); n.ctx.Err() == nil {
@@ -243,7 +244,7 @@ type site struct {
 func (c *cluster) addSite(roundTripMilliseconds int, options ...func(*ClientConfig)) *site {
 	n, state := c.newNode(time.Duration(roundTripMilliseconds)*time.Millisecond), newModel()
 	config := ClientConfig{
-		Runtime: platform.System{}, Store: n, Site: fmt.Sprint("site", roundTripMilliseconds), VolumeID: 7, State: state, Index: state,
+		Runtime: platform.System{}, Store: n, Site: fmt.Sprint("site", roundTripMilliseconds), VolumeID: testVolumeID, State: state, Index: state,
 		OnEntryObject: func([]byte) {}, Tuning: c.tuning,
 	}
 	for _, target := range c.sequencers {

@@ -129,10 +129,10 @@ func (p *chain) isDone() bool {
 	return true
 }
 
-// WaitWhileHeld returns nil once ClientConfig.AreChangesHeld is false and ClientConfig.IsPutHeld accepts none of headers.
+// WaitWhileHeld returns nil once GetRollback returns nil, ClientConfig.AreChangesHeld is false and ClientConfig.IsPutHeld accepts none of headers.
 func (c *Client) WaitWhileHeld(ctx context.Context, headers []*record.EntryHeader) error {
 	isHeld := func() bool {
-		return c.config.AreChangesHeld != nil && c.config.AreChangesHeld() || c.config.IsPutHeld != nil && slices.ContainsFunc(headers, c.config.IsPutHeld)
+		return c.GetRollback() != nil || c.config.AreChangesHeld != nil && c.config.AreChangesHeld() || c.config.IsPutHeld != nil && slices.ContainsFunc(headers, c.config.IsPutHeld)
 	}
 	for isHeld() && ctx.Err() == nil {
 		_ = platform.Sleep(ctx, c.runtime, heldPutPollInterval)

@@ -17,8 +17,8 @@ const (
 	maxQueuedBatchBytes = 8 << 20
 
 	activePollInterval = 150 * time.Millisecond
-	// idlePollInterval keeps an idle site, with its floor reads, under one request per second.
-	idlePollInterval = 1100 * time.Millisecond
+	// idlePollInterval keeps an idle site, with its floor reads and rollback checks, under one request per second.
+	idlePollInterval = 1150 * time.Millisecond
 	// pushedPollInterval is the check that a sequencer is not holding the follower back.
 	pushedPollInterval = 2 * time.Second
 	// activityWindow is how long the feed counts as active after a change.
@@ -49,6 +49,8 @@ type follower struct {
 	// needsSnapshot stops the queue until a snapshot is loaded. Unless isTrimmed, the site is new
 	// and may replay the feed instead.
 	needsSnapshot, isTrimmed bool
+	// snapshotPosition is that of the last snapshot that this process has loaded.
+	snapshotPosition uint64
 	// endPosition was the end of the feed at endTime, and becomes currentTime once it is applied.
 	endPosition          uint64
 	endTime, currentTime time.Time
@@ -81,7 +83,7 @@ func (c *Client) WaitCaughtUp(ctx context.Context) error { return c.follower.cau
 func (c *Client) IsCurrent() bool {
 	c.follower.mu.Lock()
 	defer c.follower.mu.Unlock()
-	return isWithin(c.runtime, c.follower.currentTime, currentWindow)
+	return isWithin(c.runtime, c.follower.currentTime, currentWindow) && c.GetRollback() == nil
 }
 
 func (f *follower) getReceived() Cursor {
@@ -232,8 +234,10 @@ func (f *follower) loadSnapshot(ctx context.Context) error {
 		}
 	}
 	cursor := Cursor{Position: state.Position(), Hash: state.BatchHash()}
+	f.client.log.guard.skipTo(cursor.Position)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.snapshotPosition = cursor.Position
 	f.received, f.needsSnapshot, f.early, f.earlyBytes = verifiedChain{Cursor: cursor}, false, nil, 0
 	f.changed.Broadcast()
 	return nil

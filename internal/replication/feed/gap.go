@@ -151,6 +151,9 @@ func (l *Log) checkEndUsing(ctx context.Context, position uint64, findLast lastB
 			lease.minPosition = later.Position
 		}
 	}
+	if err := l.guard.checkFeed(ctx, !last.isProbed); err != nil {
+		return err
+	}
 	if last.isComplete {
 		l.mu.Lock()
 		l.endLease = lease
@@ -190,8 +193,19 @@ func (l *Log) readConfirmedCursor(ctx context.Context, sequence uint64) (Cursor,
 }
 
 // putAtEnd creates the object of batch. Each attempt first confirms that its sequence is not in a gap, since
-// the retries can outlast an outage.
+// the retries can outlast an outage. It waits while the bucket is rolled back.
 func (l *Log) putAtEnd(ctx context.Context, batch *storedBatch) (objectstore.Version, error) {
+	for {
+		if err := l.guard.waitUntilIntact(ctx); err != nil {
+			return objectstore.Version{}, err
+		}
+		if stored, err := l.tryPutAtEnd(ctx, batch); !errors.Is(err, ErrRolledBack) {
+			return stored, err
+		}
+	}
+}
+
+func (l *Log) tryPutAtEnd(ctx context.Context, batch *storedBatch) (objectstore.Version, error) {
 	key, position := formatBatchKey(batch.Sequence), batch.Sequence-1
 	if anchor, isPipelined := batch.getAnchor(); isPipelined {
 		position = anchor.Position
@@ -203,6 +217,9 @@ func (l *Log) putAtEnd(ctx context.Context, batch *storedBatch) (objectstore.Ver
 	result, err := request(ctx, l.bucket, key, len(batch.object), func(ctx context.Context) (result attempt, err error) {
 		if result.endErr = l.confirmListedEnd(ctx, position); result.endErr != nil {
 			return result, ctx.Err()
+		}
+		if result.endErr = l.guard.getFailure(); result.endErr != nil {
+			return result, nil
 		}
 		result.stored, err = l.store.Put(ctx, key, batch.object, objectstore.Condition{IfAbsent: true})
 		return result, err

@@ -51,6 +51,7 @@ func formatBatchKey(sequence uint64) string { return fmt.Sprintf("%s%020d", batc
 type Log struct {
 	*bucket
 	writingSegment *platform.Semaphore
+	guard          *rollbackGuard // nil for a tool.
 
 	mu         sync.Mutex
 	floorLease floorLease

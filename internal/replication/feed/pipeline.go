@@ -173,5 +173,8 @@ func (p *pipeline) restart(ctx context.Context, err error) error {
 	if isBehindEnd(err) || err == nil && p.lossCount > 1 {
 		return p.catchUp(ctx)
 	}
+	if p.guard.isCauseOf(ctx, err) {
+		return nil
+	}
 	return err
 }

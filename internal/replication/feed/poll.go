@@ -15,11 +15,16 @@ func (f *follower) pollBucket(ctx context.Context) error {
 		if err := f.changed.WaitUntil(ctx, withLock(&f.mu, func() bool { return !f.needsSnapshot })); err != nil {
 			return err
 		}
+		if err := f.client.log.guard.waitUntilIntact(ctx); err != nil {
+			return err
+		}
 		err := f.readToEnd(ctx, hasSeenEnd)
 		if errors.Is(err, ErrTrimmed) {
 			err, hasSeenEnd = f.requestSnapshot(ctx), false
 		} else if err == nil {
 			err, hasSeenEnd = f.waitForPoll(ctx), true
+		} else if f.client.log.guard.isCauseOf(ctx, err) {
+			err = nil
 		}
 		if err != nil {
 			return err

@@ -65,6 +65,7 @@ func NewSequencer(config SequencerConfig) *Sequencer {
 		earlyOutcomes: recentMap[namespace.Key, earlyOutcome]{capacity: maxQueuedEarlyOutcomes},
 	}
 	s.appender = newAppender(newLog(b), s)
+	s.appender.guard = newRollbackGuard(s.appender.Log, config.VolumeID, s.appender.getHead)
 	return s
 }
 
@@ -72,7 +73,7 @@ func NewSequencer(config SequencerConfig) *Sequencer {
 // damaged or has a newer format.
 func (s *Sequencer) Run(ctx context.Context) error {
 	a := s.appender
-	return platform.RunTasks(ctx, s.runtime, a.renewFloorLease, a.appendQueued, a.followOthers, s.sweepInbox)
+	return platform.RunTasks(ctx, s.runtime, a.renewFloorLease, a.appendQueued, a.followOthers, a.watchBucket, s.sweepInbox)
 }
 
 func (s *Sequencer) hasSubscriber() bool {

@@ -22,6 +22,8 @@ type session struct {
 	streams         [streamCount]*stream
 	close           context.CancelFunc
 	doneCommitCount atomic.Uint64
+	// minPosition is what the gateway had received when it dialed. A sequencer that does not reach it has a rolled-back bucket.
+	minPosition uint64
 
 	// The remaining fields are guarded by Client.mu.
 	sequencerID uint64
@@ -70,6 +72,7 @@ func (c *Client) runSession(clientCtx context.Context, index int) (wasHealthy bo
 	ctx, cancel := c.runtime.WithCancel(clientCtx)
 	defer cancel()
 	s := &session{index: index, close: cancel, isAbandoned: true, isHeartbeatDue: true, failedCommits: map[uint64]bool{}, sentPuts: map[putID]*sentCommit{}}
+	s.minPosition = c.follower.getReceived().Position
 	if err := c.dialStreams(ctx, s); err != nil {
 		return false, err
 	}
@@ -139,7 +142,7 @@ func (c *Client) sendRequests(ctx context.Context, s *session) error {
 			activationCount, sentNumber, request.IsHeartbeat = s.activationCount, 0, true
 		}
 		c.mu.Unlock()
-		if request.IsSubscribed {
+		if request.IsSubscribed && c.GetRollback() == nil {
 			request.Submissions = c.publisher.sealAfter(sentNumber, c.tuning.MaxBatchBytes)
 		}
 		if count := len(request.Submissions); count > 0 {
@@ -173,6 +176,7 @@ func (c *Client) receiveResponses(s *session) error {
 			c.follower.acceptPushed(batch)
 		}
 		c.queueEarlyOutcomes(response.EarlyOutcomes)
+		response.IsHealthy = response.IsHealthy && response.Position >= s.minPosition && c.GetRollback() == nil
 		c.mu.Lock()
 		s.sequencerID, s.position, s.responseTime = response.SequencerId, response.Position, c.runtime.Now()
 		if response.IsHealthy {

@@ -28,10 +28,16 @@ func (a *appender) followOthers(ctx context.Context) error {
 		isHinted := waitUntil(ctx, a.runtime, a.hinted, interval, withLock(&a.mu, func() bool { return a.hintedPosition > a.head.Position }))
 		a.mu.Lock()
 		isAppending := !a.blockedSince.IsZero() || isWithin(a.runtime, a.ownTime, interval)
+		hintedPosition := a.hintedPosition
 		a.hintedPosition = 0
 		a.mu.Unlock()
 		if isHinted || !isAppending && a.subscribers.hasSubscriber() {
 			if err := a.catchUp(ctx); err != nil {
+				return err
+			}
+		}
+		if a.getHead().Position < hintedPosition { // A gateway has a batch that the bucket seems to lack.
+			if err := a.guard.checkFeed(ctx, false); err != nil {
 				return err
 			}
 		}
@@ -73,6 +79,9 @@ func (a *appender) catchUp(ctx context.Context) error {
 	if isBehindEnd(err) || err == nil && readCount == maxRecentCount {
 		return a.locateEnd(ctx)
 	}
+	if a.guard.isCauseOf(ctx, err) {
+		return nil
+	}
 	return err
 }
 
@@ -83,10 +92,14 @@ func isBehindEnd(err error) bool {
 }
 
 func (a *appender) locateEnd(ctx context.Context) error {
+	if err := a.guard.checkFeed(ctx, false); err != nil { // The head that it skips from may be lost.
+		return err
+	}
 	end, err := a.FindEnd(ctx)
 	if err != nil {
 		return err
 	}
+	a.guard.skipTo(end.Position)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if end.Position > a.head.Position {

@@ -31,11 +31,15 @@ func ReadVolume(ctx context.Context, runtime platform.Runtime, store objectstore
 		object, err = store.Get(ctx, volumeKey, objectstore.GetOptions{})
 		return err
 	})
-	message := &feedpb.Volume{}
-	if err == nil {
-		err = record.Decode(object.Body, message)
-	}
 	if err != nil {
+		return Volume{}, fmt.Errorf("read %s: %w", volumeKey, err)
+	}
+	return decodeVolume(object.Body)
+}
+
+func decodeVolume(body []byte) (Volume, error) {
+	message := &feedpb.Volume{}
+	if err := record.Decode(body, message); err != nil {
 		return Volume{}, fmt.Errorf("read %s: %w", volumeKey, err)
 	}
 	if message.FormatVersion > volumeFormatVersion {

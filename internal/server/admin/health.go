@@ -41,6 +41,8 @@ func (s *Service) listChecks() []api.Check {
 		"the oldest unstored save is %s old; only this gateway holds %s (%s)", display.FormatSeconds(backlog.OldestPendingAge.Seconds()),
 		display.FormatCount(backlog.PendingCount, "change"), display.FormatBytes(backlog.PendingBytes))
 	add("store", s.site.Monitor.IsReachable(), "the store answers", "the store is unreachable, so uncached files cannot be read%s", formatCause(s.site.Monitor.LastError()))
+	rollback := s.site.Feed.GetRollback()
+	add("bucket", rollback == nil, "the bucket has what this gateway has read from it", "%v; saves stay in the journal until it is repaired", rollback)
 	add("feed", s.site.Feed.IsCurrent(), "other sites' changes are arriving", "the gateway is behind the feed, so files may be stale")
 	recordCount := max(s.site.Journal.GetLiveRecordCount(), s.site.Volume.GetBacklogRecordCount())
 	journalShare := max(float64(space.JournalBytes)/float64(space.MaxJournalBytes), float64(recordCount)/float64(space.MaxJournalRecords))

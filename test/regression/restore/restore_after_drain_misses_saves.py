@@ -10,7 +10,7 @@ import time
 from cluster import IS_CONTROL, check, get_label, make_content, require, run_scenario
 
 ROUND_COUNT = 4
-IDLE_SECONDS = 12  # An idle gateway without a sequencer reads the feed every 1.1 s.
+IDLE_SECONDS = 12  # An idle gateway without a sequencer reads the feed every 1.15 s.
 
 
 def run_test(cluster):
