@@ -14,6 +14,7 @@ import (
 	"sitefs/internal/server/admin/api"
 	"sitefs/internal/server/gateway"
 	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/tools/rollback"
 	"sitefs/internal/tools/stored"
 )
 
@@ -36,10 +37,11 @@ type bucketCommand struct {
 
 // bucketMessage is one line of --json output.
 type bucketMessage struct {
-	MessageType string  `json:"message_type"` // finding, progress or summary.
+	MessageType string  `json:"message_type"` // finding, change, progress or summary.
 	Seconds     float64 `json:"seconds"`
 	*stored.Finding
-	Counts any `json:"counts,omitempty"`
+	Change *rollback.Change `json:"change,omitempty"`
+	Counts any              `json:"counts,omitempty"`
 }
 
 // newBucketCommand makes command call run with the workspace that getTaskName names.

@@ -77,7 +77,7 @@ func TestImportThenEditOnBothSidesThenRebuildTheIndex(t *testing.T) {
 	require.NoError(t, running.ApplyFault(ctx, cluster.Partition, "site01"))
 	require.NoError(t, writer.Run(ctx, time.Minute, func(share *smb2.Share) error { return share.WriteFile("pending", []byte("kept"), 0o644) }))
 	require.NoError(t, running.ApplyFault(ctx, cluster.Kill, "site01"))
-	requireOutput("discarded", "rebuild-index")
+	requireOutput("discarded", "rebuild-index", "--no-compare")
 	require.NoError(t, running.ApplyFault(ctx, cluster.Heal, "site01"))
 	require.NoError(t, running.ApplyFault(ctx, cluster.Start, "site01"))
 	requireContent("pending", "kept")

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,21 +94,4 @@ func renameStore(stateDirectory *os.File, name, suffix string) error {
 		return err
 	}
 	return stateDirectory.Sync()
-}
-
-// DiscardIndex removes the index of a gateway that is not running.
-func DiscardIndex(configuration *config.Config) error {
-	root := configuration.StateDirectory
-	if found, _, err := readIdentity(root); found == nil {
-		return cmp.Or(err, fmt.Errorf("state_directory %q belongs to no gateway", root))
-	}
-	directory, err := lockStateDirectory(root)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	if err := renameStore(directory, "index", ".discarded"); err != nil {
-		return err
-	}
-	return os.RemoveAll(filepath.Join(root, "index.discarded"))
 }

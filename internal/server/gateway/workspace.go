@@ -33,6 +33,17 @@ type Workspace struct {
 
 // OpenWorkspace opens the subdirectory of workDirectory for the configured volume and taskName.
 func OpenWorkspace(ctx context.Context, configuration *config.Config, workDirectory, taskName string, logger *slog.Logger) (*Workspace, error) {
+	w, err := newWorkspace(ctx, configuration, logger)
+	if err != nil {
+		return nil, err
+	}
+	if err := w.open(ctx, workDirectory, taskName); err != nil {
+		return nil, errors.Join(err, w.Close())
+	}
+	return w, nil
+}
+
+func newWorkspace(ctx context.Context, configuration *config.Config, logger *slog.Logger) (*Workspace, error) {
 	limitMemory(baseMemoryBytes)
 	bucket, store, err := configuration.OpenStore(ctx)
 	if err != nil {
@@ -40,20 +51,25 @@ func OpenWorkspace(ctx context.Context, configuration *config.Config, workDirect
 	}
 	w := &Workspace{configuration: configuration, logger: logger, bucket: bucket, store: store}
 	w.closers = append(w.closers, func() error { bucket.Close(); return nil })
-	if err := w.open(ctx, workDirectory, taskName); err != nil {
-		return nil, errors.Join(err, w.Close())
-	}
 	return w, nil
 }
 
-func (w *Workspace) open(ctx context.Context, workDirectory, taskName string) error {
+func (w *Workspace) readVolumeID(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, bucketCheckTimeout)
 	defer cancel()
 	volume, err := readVolume(ctx, w.configuration, w.store)
 	if err != nil {
 		return fmt.Errorf("read the volume in bucket %q: %w", w.configuration.Store.Bucket, err)
 	}
-	w.volumeID, w.directory = volume.ID, filepath.Join(workDirectory, fmt.Sprintf("%s-%016x", taskName, volume.ID))
+	w.volumeID = volume.ID
+	return nil
+}
+
+func (w *Workspace) open(ctx context.Context, workDirectory, taskName string) (err error) {
+	if err := w.readVolumeID(ctx); err != nil {
+		return err
+	}
+	w.directory = filepath.Join(workDirectory, fmt.Sprintf("%s-%016x", taskName, w.volumeID))
 	if err := os.MkdirAll(w.directory, 0o700); err != nil {
 		return fmt.Errorf("create the work directory (see --work-directory): %w", err)
 	}

@@ -50,8 +50,8 @@ func openServedIndex(c Config, store objectstore.Store) (*index.Index, error) {
 	return openIndex(c, store)
 }
 
-// readIndexPosition returns 0 unless the file is intact.
-func readIndexPosition(disk platform.Disk) uint64 {
+// ReadIndexPosition returns 0 unless the file is intact.
+func ReadIndexPosition(disk platform.Disk) uint64 {
 	file, err := disk.Open(positionFileName)
 	if err != nil {
 		return 0
@@ -70,5 +70,5 @@ func IsIndexLost(config Config) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return opened.Position() < max(1, readIndexPosition(config.Cache.Disk)), opened.Close()
+	return opened.Position() < max(1, ReadIndexPosition(config.Cache.Disk)), opened.Close()
 }

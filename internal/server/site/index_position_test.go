@@ -15,7 +15,7 @@ func TestIndexPositionSurvivesAPowerLoss(t *testing.T) {
 	disk := memdisk.New()
 	for _, position := range []uint64{7, 300} {
 		recordIndexPosition(disk, position)
-		require.Equal(t, position, readIndexPosition(disk.CloneAfterPowerLoss(nil)))
+		require.Equal(t, position, ReadIndexPosition(disk.CloneAfterPowerLoss(nil)))
 	}
 }
 
@@ -27,7 +27,7 @@ func TestIndexPositionIsDurableBeforeItsBatchesAreVisible(t *testing.T) {
 	update, err := opened.Prepare([]*record.Batch{{Sequence: 1}, {Sequence: 2}}, nil)
 	require.NoError(t, err)
 	require.Zero(t, opened.Position())
-	require.EqualValues(t, 2, readIndexPosition(disk.CloneAfterPowerLoss(nil)))
+	require.EqualValues(t, 2, ReadIndexPosition(disk.CloneAfterPowerLoss(nil)))
 	update.Publish()
 	require.NoError(t, opened.Close())
 }

@@ -37,7 +37,7 @@ func (s *Site) recoverUnlessRebuilding() error {
 	}
 	ownMarker := cmp.Or(s.config.Membership.DiskID, anyDiskMarker)
 	isMarked := string(marker) == ownMarker || string(marker) == anyDiskMarker
-	position, reachedPosition := s.Index.Position(), readIndexPosition(s.config.Cache.Disk)
+	position, reachedPosition := s.Index.Position(), ReadIndexPosition(s.config.Cache.Disk)
 	isEmpty := position == 0 && !s.config.Membership.IsCurrent // A standby has followed even an empty feed.
 	if s.isRebuilding.Store(isMarked || isEmpty || position < reachedPosition || s.config.Membership.IsIndexBehind); s.IsRebuilding() {
 		if !isMarked {

@@ -55,7 +55,8 @@ const DefaultMaxJournalRecords = 1_000_000
 type Config struct {
 	Runtime platform.Runtime
 	// Disk receives the directories "blobs" and "cache".
-	Disk    platform.Disk
+	Disk platform.Disk
+	// Journal is nil in a tool that only calls IsCached, ReadCachedAt and Close, and so leaves the local content alone.
 	Journal *journal.Journal
 	// KV receives keys that start with 'C'. Losing it empties the cache and loses no save.
 	KV kv.Store

@@ -122,6 +122,9 @@ func (c *Cache) endUpload(local *localContent) {
 // recoverContents reads the journal's records but no content bytes. A blob whose record is damaged
 // stays too short for its extents, so reading them reports ErrDamaged.
 func (c *Cache) recoverContents() error {
+	if c.config.Journal == nil {
+		return nil
+	}
 	blobs := map[uint64]*blob{0: nil}
 	getBlob := func(id uint64) *blob {
 		if _, exists := blobs[id]; !exists {

@@ -16,7 +16,7 @@ def run_test(cluster):
     cluster.apply_fault("stop", "site01")
     cluster.apply_fault("partition", "site01")
     if not IS_CONTROL:
-        cluster.run_command(0, "rebuild-index")
+        cluster.run_command(0, "rebuild-index", "--no-compare")
     start = threading.Thread(target=cluster.apply_fault, args=("start", "site01"), daemon=True)  # It returns once the share is open.
     start.start()
     if not wait_until(lambda: cluster.run_command(0, "status", is_logged=False).returncode != 4):

@@ -30,7 +30,7 @@ def run_test(cluster):
     require(not IS_CONTROL or cluster.back_up_bucket().returncode == 0, "the backup succeeds")
     site.stop_gateway()
     site.write_config("firm-backup", has_empty_state=False)
-    require(site.run_command("rebuild-index").returncode == 0, "rebuild-index succeeds")
+    require(site.run_command("rebuild-index").returncode in (0, 3), "rebuild-index discards the index")
     site.start_gateway()
     site.run_command("verify", "--repair")
     time.sleep(10)

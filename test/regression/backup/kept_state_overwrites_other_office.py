@@ -31,7 +31,7 @@ def run_test(cluster):
 
     oslo.write_config("firm-backup", has_empty_state=True)
     london.write_config("firm-backup", has_empty_state=False)
-    require(london.run_command("rebuild-index").returncode == 0, "rebuild-index succeeds")
+    require(london.run_command("rebuild-index").returncode in (0, 3), "rebuild-index discards the index")
     oslo.start_gateway()
     oslo.run_command("verify", "--repair")
     require(oslo.run_command("verify", "--read-content").returncode == 0, "verify finds nothing")

@@ -40,7 +40,7 @@ def run_test(cluster):
         site.stop_gateway()
         site.proxy.set_online(True)
         site.write_config("firm-backup", has_empty_state=False)
-        require(site.run_command("rebuild-index").returncode == 0, "rebuild-index succeeds")
+        require(site.run_command("rebuild-index").returncode in (0, 3), "rebuild-index discards the index")
     for site in (london, oslo) if IS_CONTROL else (oslo, london):
         site.start_gateway()
         site.run_command("verify", "--repair")

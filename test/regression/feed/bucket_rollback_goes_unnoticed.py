@@ -53,7 +53,8 @@ def run_test(cluster):
         for node in [sequencer, *gateways]:
             node.stop(signal.SIGTERM)
         for gateway in gateways:
-            gateway.run_command("rebuild-index")
+            result = gateway.run_command("rebuild-index")
+            check_condition(result.returncode == 3 and result.stdout.count("lost save: ") == 20, f"rebuild-index at {gateway.name} names the 20 lost saves", result.stdout[-200:])
         for node in [sequencer, *gateways]:
             node.start()
     for gateway in gateways:
