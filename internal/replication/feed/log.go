@@ -101,7 +101,7 @@ func (l *Log) checkCursor(ctx context.Context, cursor Cursor) error {
 	}
 	batch, err := l.readBatch(ctx, cursor.Position)
 	if err == nil && (batch == nil || !bytes.Equal(batch.hash, cursor.Hash)) {
-		return fmt.Errorf("%w: this gateway has applied batch %d with hash %x, which the bucket does not hold; the bucket was restored or replaced",
+		return fmt.Errorf("%w: this gateway has applied batch %d with hash %x, which the bucket does not hold; the bucket was restored or replaced. `sitefs rebuild-index` names what it has lost",
 			ErrBrokenChain, cursor.Position, cursor.Hash)
 	}
 	if errors.Is(err, ErrTrimmed) {
