@@ -132,8 +132,11 @@ func (l *Log) checkEnd(ctx context.Context, position uint64) error {
 }
 
 func (l *Log) checkEndUsing(ctx context.Context, position uint64, findLast lastBatchFinder) error {
-	last, err := findLast(ctx, position+1)
-	if err != nil {
+	var last lastBatch
+	if err := l.guard.checkFeedDuring(ctx, func() (err error) {
+		last, err = findLast(ctx, position+1)
+		return err
+	}); err != nil {
 		return err
 	}
 	lease := endLease{minPosition: position, renewalTime: l.runtime.Now(), outageCount: l.outageCount.Load(), isProbed: last.isProbed}
@@ -150,9 +153,6 @@ func (l *Log) checkEndUsing(ctx context.Context, position uint64, findLast lastB
 			}
 			lease.minPosition = later.Position
 		}
-	}
-	if err := l.guard.checkFeed(ctx, !last.isProbed); err != nil {
-		return err
 	}
 	if last.isComplete {
 		l.mu.Lock()

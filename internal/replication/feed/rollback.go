@@ -95,11 +95,8 @@ func (g *rollbackGuard) update(change func()) {
 }
 
 // checkFeed reads the last received batch and, with shouldList, looks for a gap before it. That is what remains
-// of a rollback after which some process has appended. It returns only the error of ctx. g may be nil.
+// of a rollback after which some process has appended. It returns only the error of ctx.
 func (g *rollbackGuard) checkFeed(ctx context.Context, shouldList bool) error {
-	if g == nil {
-		return nil
-	}
 	cursor := g.getCursor()
 	g.mu.Lock()
 	listedPosition, lostCursor := g.listedPosition, g.lostCursor
@@ -110,16 +107,20 @@ func (g *rollbackGuard) checkFeed(ctx context.Context, shouldList bool) error {
 		}
 		shouldList = true
 	}
+	var unlisted Cursor
+	listing := platform.NewGroup(g.log.runtime)
+	if shouldList && cursor.Position > listedPosition {
+		listing.Go(func() error {
+			var isListed bool
+			if unlisted.Position, isListed = g.findUnlisted(ctx, listedPosition, cursor.Position); isListed {
+				listedPosition = cmp.Or(unlisted.Position, cursor.Position)
+			}
+			return nil
+		})
+	}
 	lost, failure := cursor, g.findLoss(ctx, cursor)
-	if failure == nil && shouldList && cursor.Position > listedPosition {
-		var isListed bool
-		if lost.Position, isListed = g.findUnlisted(ctx, listedPosition, cursor.Position); lost.Position != 0 {
-			lost.Hash = nil
-			failure = g.findLoss(ctx, lost)
-		}
-		if isListed && failure == nil {
-			listedPosition = cmp.Or(lost.Position, cursor.Position)
-		}
+	if _ = listing.Wait(); failure == nil {
+		lost, failure = unlisted, g.findLoss(ctx, unlisted)
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -132,6 +133,21 @@ func (g *rollbackGuard) checkFeed(ctx context.Context, shouldList bool) error {
 		}
 	})
 	return nil
+}
+
+// checkFeedDuring runs checkFeed beside task, so that it adds no round trip, and again if an outage has begun or
+// continued meanwhile. g may be nil.
+func (g *rollbackGuard) checkFeedDuring(ctx context.Context, task func() error) error {
+	if g == nil {
+		return task()
+	}
+	outageCount, check := g.log.outageCount.Load(), platform.NewGroup(g.log.runtime)
+	check.Go(func() error { return g.checkFeed(ctx, true) })
+	err := cmp.Or(task(), check.Wait())
+	if err == nil && g.log.outageCount.Load() != outageCount {
+		return g.checkFeed(ctx, true)
+	}
+	return err
 }
 
 // isCauseOf reports whether err is a broken chain that a rollback explains, as when another process has appended in

@@ -11,16 +11,15 @@ import (
 // The simulation's store never loses a write.
 func TestRollbackTestsFailWithoutEachRule(t *testing.T) {
 	t.Parallel()
-	for testName, removal := range map[string]edit{
-		"TestRolledBackBucketTakesNoSaveUntilTheIndexesAreRebuilt": {"replication/feed/gap.go", "l.guard.checkFeed(ctx, !last.isProbed)", "error(nil)"},
-		"TestBusySitesStopSoonAfterRollbackWithoutOutage":          {"replication/feed/rollback.go", "failure == nil && shouldList &&", "false &&"},
-		"TestSequencerThatStartsAfterRollbackIsNotUsed":            {"replication/feed/session.go", "response.Position >= s.minPosition", "true"},
+	for testName, test := range map[string]struct {
+		packagePath string
+		removal     edit
+	}{
+		"TestRolledBackBucketTakesNoSaveUntilTheIndexesAreRebuilt": {"./test/scenarios", edit{"replication/feed/rollback.go", "if g == nil {\n\t\treturn task()", "if true {\n\t\treturn task()"}},
+		"TestBusySitesStopSoonAfterRollbackWithoutOutage":          {"./internal/replication/feed", edit{"replication/feed/rollback.go", "if shouldList &&", "if false &&"}},
+		"TestSequencerThatStartsAfterRollbackIsNotUsed":            {"./internal/replication/feed", edit{"replication/feed/session.go", "response.Position >= s.minPosition", "true"}},
 	} {
-		packagePath := "./internal/replication/feed"
-		if removal.path == "replication/feed/gap.go" {
-			packagePath = "./test/scenarios"
-		}
-		output, err := runGoWithEdits(t, []edit{removal}, "test", "-vet=off", "-run", testName, packagePath)
+		output, err := runGoWithEdits(t, []edit{test.removal}, "test", "-vet=off", "-run", testName, test.packagePath)
 		require.Error(t, err, "%s", output)
 		require.Contains(t, string(output), "--- FAIL: "+testName)
 	}
