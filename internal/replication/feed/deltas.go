@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"sitefs/internal/platform"
@@ -106,6 +105,8 @@ func (s *Sequencer) decodeDeltas(ctx context.Context, puts []EntryPut) error {
 	for index := range puts {
 		if len(puts[index].delta.data) > 0 {
 			encoded = append(encoded, &puts[index])
+		} else if !puts[index].IsBackground {
+			s.recentContents.addObject(puts[index].Object)
 		}
 	}
 	if len(encoded) == 0 {
@@ -113,25 +114,18 @@ func (s *Sequencer) decodeDeltas(ctx context.Context, puts []EntryPut) error {
 	}
 	return platform.ForEach(ctx, s.runtime, len(encoded), maxChainLength, func(ctx context.Context, index int) (err error) {
 		encoded[index].Object, err = s.decodeDelta(ctx, encoded[index].delta)
+		s.recentContents.addObject(encoded[index].Object)
 		return err
 	})
 }
 
-// decodeDelta returns the object of a delta, whose base it reads from the bucket.
+// decodeDelta returns the object of a delta.
 func (s *Sequencer) decodeDelta(ctx context.Context, encoded putDelta) ([]byte, error) {
 	content, err := encoded.decodeBase()
 	if err != nil {
 		return nil, err
 	}
-	_, source, payload, err := s.readEntryObject(ctx, content.Location.Key, content.Location.VersionId)
-	if err != nil {
-		return nil, fmt.Errorf("read the base of a delta: %w", err)
-	}
-	index := slices.IndexFunc(source.Manifests, func(manifest *record.Manifest) bool { return bytes.Equal(manifest.Hash, content.Hash) })
-	if index < 0 {
-		return nil, fmt.Errorf("%s has no manifest with hash %x", content.Location.Key, content.Hash)
-	}
-	base, err := delta.ReadInlineContent(source.Manifests[index], payload)
+	base, err := s.readDeltaBase(ctx, content)
 	if err != nil {
 		return nil, err
 	}

@@ -32,6 +32,7 @@ func TestSmallFileIsSentAsADifferenceFromAnotherFile(t *testing.T) {
 				source = namespace.LocateVersion(s.getEntry("original")).Content
 				if isCollected {
 					c.check(c.store.Delete(c.ctx, source.Location.Key, source.Location.VersionId))
+					c.sequencers[0].recentContents.contents.Clear()
 				}
 				reader := c.addSite(20, cacheOriginal)
 				reader.MarkUsed(source.Location.Key)
@@ -65,6 +66,23 @@ func TestEditThatEmbedsAPutIsNotReturnedByTheSequencer(t *testing.T) {
 		c.check(err)
 		_, err = s.CommitChain(c.ctx, put, backup)
 		c.check(err)
+		require.Zero(c, c.sequencers[0].counters.failedCommits.Load())
+	})
+}
+
+func TestDeltaOfARecentContentNeedsNoReadOfIt(t *testing.T) {
+	original := make([]byte, sentFileBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(original)
+	runCluster(t, func(c *cluster) {
+		var source *record.Content
+		s, _ := c.addMeteredSite(func(config *ClientConfig) {
+			config.ReadCached = func(context.Context, *record.Content) []byte { return original }
+			config.FindDeltaBase = func(*record.Manifest) *record.Content { return source }
+		})
+		c.check(s.CommitEntry(c.ctx, s.newEditPut("original", original)))
+		source = namespace.LocateVersion(s.getEntry("original")).Content
+		c.check(c.store.Delete(c.ctx, source.Location.Key, source.Location.VersionId))
+		c.check(s.CommitEntry(c.ctx, s.newEditPut("saved", slices.Concat([]byte("edit"), original))))
 		require.Zero(c, c.sequencers[0].counters.failedCommits.Load())
 	})
 }

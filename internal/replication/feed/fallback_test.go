@@ -53,6 +53,7 @@ func TestDeltaWithAnUnusableBaseIsSentWhole(t *testing.T) {
 				c.check(err)
 				c.overwrite(put.Key, stored.Body)
 				c.check(c.store.Delete(c.ctx, put.Key, stored.VersionID))
+				c.sequencers[0].recentContents.contents.Clear()
 			}
 			c.check(s.CommitEntry(c.ctx, put))
 			_, actual := c.readStored("plan")

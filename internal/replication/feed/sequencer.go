@@ -36,10 +36,11 @@ type SequencerConfig struct {
 // pushes the results. It is safe for concurrent use.
 type Sequencer struct {
 	*bucket
-	volumeID uint64
-	relays   Relays
-	appender *appender
-	counters sequencerCounters
+	volumeID       uint64
+	relays         Relays
+	appender       *appender
+	counters       sequencerCounters
+	recentContents *recentContents
 	// subscribed is broadcast when a gateway subscribes.
 	subscribed *platform.Signal
 
@@ -60,9 +61,10 @@ func NewSequencer(config SequencerConfig) *Sequencer {
 	b := newBucket(config.Runtime, config.Store, config.Logger, config.Tuning, getSequencerPolicy())
 	s := &Sequencer{
 		bucket: b, volumeID: config.VolumeID, relays: config.Relays, subscribed: platform.NewSignal(config.Runtime),
-		intents:       recentMap[intentID, sequencedIntent]{capacity: recentIntentCapacity},
-		puts:          recentMap[putID, *sharedPut]{capacity: recentIntentCapacity},
-		earlyOutcomes: recentMap[namespace.Key, earlyOutcome]{capacity: maxQueuedEarlyOutcomes},
+		intents:        recentMap[intentID, sequencedIntent]{capacity: recentIntentCapacity},
+		puts:           recentMap[putID, *sharedPut]{capacity: recentIntentCapacity},
+		earlyOutcomes:  recentMap[namespace.Key, earlyOutcome]{capacity: maxQueuedEarlyOutcomes},
+		recentContents: newRecentContents(),
 	}
 	s.appender = newAppender(newLog(b), s)
 	s.appender.guard = newRollbackGuard(s.appender.Log, config.VolumeID, s.appender.getHead)

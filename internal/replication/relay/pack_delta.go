@@ -103,7 +103,7 @@ func (s *Server) rebuildPack(ctx context.Context, parsed *packdelta.Pack) ([]byt
 	return parsed.JoinChunks(storedChunks)
 }
 
-// readBases reads bases from the store, and returns a function for each that gives its verified bytes.
+// readBases returns a function for each of bases that gives its verified bytes.
 func (s *Server) readBases(ctx context.Context, bases []*record.Chunk) (map[*record.Chunk]func() ([]byte, error), error) {
 	var mu sync.Mutex
 	decoders := map[*record.Chunk]func() ([]byte, error){}
@@ -111,23 +111,33 @@ func (s *Server) readBases(ctx context.Context, bases []*record.Chunk) (map[*rec
 	reading.SetLimit(maxBaseReadCount)
 	for _, group := range groupAdjacentChunks(bases) {
 		reading.Go(func() error {
-			first, last := group[0], group[len(group)-1]
-			object, err := s.execute(ctx, &relaypb.Request{
-				VolumeId: s.VolumeID, Key: s.formatPackKey(first.PackId), Offset: first.Offset, Length: last.Offset + last.StoredSize - first.Offset,
-				MaxStoreSilenceNanoseconds: int64(maxStoreSilence),
-			}, nil)
+			body, offset, err := s.readAdjacentChunks(ctx, group)
 			if err != nil {
-				return fmt.Errorf("read the bases in pack %x: %w", first.PackId, err)
+				return fmt.Errorf("read the bases in pack %x: %w", group[0].PackId, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
 			for _, base := range group {
-				decoders[base] = sync.OnceValues(func() ([]byte, error) { return chunker.DecodeChunk(object.Body, first.Offset, base) })
+				decoders[base] = sync.OnceValues(func() ([]byte, error) { return chunker.DecodeChunk(body, offset, base) })
 			}
 			return nil
 		})
 	}
 	return decoders, reading.Wait()
+}
+
+// readAdjacentChunks returns a part of the pack of chunks that has them all, and its offset.
+func (s *Server) readAdjacentChunks(ctx context.Context, chunks []*record.Chunk) (body []byte, offset int64, err error) {
+	first, last := chunks[0], chunks[len(chunks)-1]
+	key := s.formatPackKey(first.PackId)
+	if body := s.recentPacks.findPack(key); body != nil {
+		return body, 0, nil
+	}
+	object, err := s.execute(ctx, &relaypb.Request{
+		VolumeId: s.VolumeID, Key: key, Offset: first.Offset, Length: last.Offset + last.StoredSize - first.Offset,
+		MaxStoreSilenceNanoseconds: int64(maxStoreSilence),
+	}, nil)
+	return object.Body, first.Offset, err
 }
 
 // groupAdjacentChunks returns the chunks of each GET, ordered by offset.

@@ -157,3 +157,20 @@ func TestDeltaIsPushedOnlyToUsersOfTheFileAndReplacedIfTheyLackItsBase(t *testin
 		})
 	}
 }
+
+func TestDeltaOfARecentPackNeedsNoReadOfIt(t *testing.T) {
+	bucket := memstore.New(time.Now)
+	base, edited, encoded := generateEditedPack()
+	server := NewServer(ServerConfig{Bucket: bucket, Prefix: testPrefix, Logger: slog.New(slog.DiscardHandler)})
+	stored, err := server.execute(t.Context(), &relaypb.Request{Key: testBaseKey, IsPut: true}, base)
+	require.NoError(t, err)
+	require.NoError(t, bucket.Delete(t.Context(), testBaseKey, stored.VersionID))
+	_, err = server.executeDeltaPut(t.Context(), &relaypb.Request{Key: testPackKey}, encoded)
+	require.NoError(t, err)
+	actual, err := bucket.Get(t.Context(), testPackKey, objectstore.GetOptions{})
+	require.NoError(t, err)
+	require.Equal(t, edited, actual.Body)
+
+	_, err = server.execute(t.Context(), &relaypb.Request{Key: testBaseKey}, nil)
+	require.ErrorIs(t, err, objectstore.ErrNotFound, "a reader sees the bucket")
+}

@@ -66,6 +66,7 @@ type Server struct {
 
 	id           uint64
 	uploads      uploadTable
+	recentPacks  *recentPacks
 	checks       *platform.Semaphore
 	verifier     *cache.PackVerifier
 	rebuilding   *semaphore.Weighted
@@ -85,7 +86,7 @@ func NewServer(config ServerConfig) *Server {
 		ServerConfig: config, Counter: counter, monitor: objectstore.NewMonitor(counter, platform.System{}), hedgeBudget: rate.NewLimiter(hedgeBudgetBytesPerSecond, hedgeBudgetBytes),
 		id: platform.NewID(platform.System{}), uploads: uploadTable{byKey: map[string]*upload{}}, subscribers: map[uint64]*subscriber{}, peers: map[string]*peer{},
 		peerWarnings: rate.Sometimes{Interval: time.Minute}, checks: platform.NewSemaphore(platform.System{}, maxActiveCheckCount),
-		rebuilding: semaphore.NewWeighted(maxRebuildBytes), verifier: cache.NewPackVerifier(platform.System{}),
+		rebuilding: semaphore.NewWeighted(maxRebuildBytes), verifier: cache.NewPackVerifier(platform.System{}), recentPacks: newRecentPacks(),
 	}
 }
 
@@ -197,6 +198,7 @@ func (s *Server) execute(ctx context.Context, request *relaypb.Request, body []b
 		err = fmt.Errorf("the store has not answered within %s", silenceLimit)
 	} else if err == nil && request.IsPut {
 		s.verifier.AddRange(strings.TrimPrefix(request.Key, s.Prefix), object.Version, 0, int64(len(body)))
+		s.recentPacks.addPack(request.Key, body)
 	}
 	return object, err
 }
