@@ -210,7 +210,9 @@ func (c *Cache) AcceptEntryObject(object []byte) error {
 	}
 	items = c.omitCached(items)
 	if c.findView(content) == nil {
-		items = append(items, c.newView(makeViewKey(content), manifest, nil).encodeItem())
+		v := c.newView(makeViewKey(content), manifest, nil)
+		v.isUnreadPush.Store(true)
+		items = append(items, v.encodeItem())
 	}
 	c.cacheItems(items...)
 	return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -111,4 +112,18 @@ func TestCheckReportsTheDamageThatItCannotRepairInTheBase(t *testing.T) {
 	site.waitForLateChecks()
 	newTestSite(t, store, Config{}).assertContent(stored, edited)
 	require.Same(t, base, reported.Load())
+}
+
+func TestEditOfAPushedVersionThatWasReadWaitsForNoFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, data := newTestStore(), makeData(1, 30_000)
+		base, site := newTestSite(t, store, Config{}).publish(data), newTestSite(t, store, Config{})
+		entry, err := store.Get(t.Context(), base.Location.Key, objectstore.GetOptions{})
+		require.NoError(t, err)
+		require.NoError(t, site.AcceptEntryObject(entry.Body))
+		site.assertContent(base, data)
+		synctest.Wait()
+		store.isUnreachable.Store(true)
+		site.upload(site.save(nil, append(slices.Clone(data), 1), 0), base)
+	})
 }

@@ -77,6 +77,9 @@ func (c *Cache) indexRead(stored *record.Content, data []byte, offset int64) {
 	} else if !c.sources.isRecent(stored) {
 		if v := c.findView(stored); v != nil {
 			c.indexSource(stored, v.manifest, nil)
+			if v.isUnreadPush.Swap(false) { // An edit may follow, which needs the stored manifest.
+				c.PrefetchManifest(stored)
+			}
 		}
 	}
 }

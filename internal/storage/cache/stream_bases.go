@@ -62,6 +62,7 @@ func (c *Cache) omitSourceChunks(s *stream, hash []byte) {
 		s.isSource[source] = true
 		if v := c.findView(source); v != nil {
 			s.addBase(v)
+			c.PrefetchManifest(source)
 		}
 	}
 }

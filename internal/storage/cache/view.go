@@ -33,6 +33,8 @@ type view struct {
 	location *record.Location
 	// fetchEpoch is one more than Cache.holdEpoch before the manifest was fetched, or 0 if this process did not.
 	fetchEpoch atomic.Uint64
+	// isUnreadPush is set from the push of the manifest until a client first reads the content.
+	isUnreadPush atomic.Bool
 	// chunks are those of manifest, or fixed blocks of an adopted object. offsets has one more element.
 	chunks  []*record.Chunk
 	offsets []int64
