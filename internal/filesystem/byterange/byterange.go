@@ -4,57 +4,90 @@ package byterange
 import (
 	"math"
 	"slices"
+	"sort"
 )
 
-// MaxCount bounds a Set. Beyond it, add merges the new range with a neighbor.
+// MaxCount bounds the sets that Add and InsertBounded extend.
 const MaxCount = 4096
 
 // Range is the bytes from offset Start up to, and without, End.
 type Range struct{ Start, End int64 }
 
-// Set is a sorted list of disjoint, nonadjacent ranges.
+func (r Range) GetSize() int64 { return r.End - r.Start }
+
+func (r Range) IsEmpty() bool { return r.Start >= r.End }
+
+func (r Range) Intersect(other Range) Range {
+	return Range{max(r.Start, other.Start), min(r.End, other.End)}
+}
+
+// From returns all bytes from offset on.
+func From(offset int64) Range { return Range{offset, math.MaxInt64} }
+
+// Set is a sorted list of disjoint, nonadjacent and nonempty ranges.
 type Set []Range
 
-// findFirst returns the index of the first range that ends at or after offset.
+// findFirst returns the index of the first range that ends after offset.
 func (s Set) findFirst(offset int64) int {
-	index, _ := slices.BinarySearchFunc(s, offset, func(r Range, offset int64) int {
-		if r.End < offset {
-			return -1
-		}
-		return 1
-	})
-	return index
+	return sort.Search(len(s), func(index int) bool { return s[index].End > offset })
 }
 
-func (s *Set) Add(start, end int64) {
-	if start >= end {
+// Insert adds exactly r.
+func (s *Set) Insert(r Range) {
+	if r.IsEmpty() {
 		return
 	}
-	first := s.findFirst(start)
-	if len(*s) >= MaxCount {
-		first = min(first, len(*s)-1)
-		end = max(end, (*s)[first].Start)
-	}
+	first := s.findFirst(r.Start - 1)
 	last := first
-	for ; last < len(*s) && (*s)[last].Start <= end; last++ {
-		start, end = min(start, (*s)[last].Start), max(end, (*s)[last].End)
+	for ; last < len(*s) && (*s)[last].Start <= r.End; last++ {
+		r = Range{min(r.Start, (*s)[last].Start), max(r.End, (*s)[last].End)}
 	}
-	*s = slices.Replace(*s, first, last, Range{start, end})
+	*s = slices.Replace(*s, first, last, r)
 }
 
-func (s *Set) Remove(start, end int64) {
-	first := s.findFirst(start + 1)
+// Add is Insert for a set that may be too large: from MaxCount on it also adds the gap to the next range, or else to the last.
+func (s *Set) Add(start, end int64) {
+	if start < end && len(*s) >= MaxCount {
+		neighbor := (*s)[min(s.findFirst(start-1), len(*s)-1)]
+		start, end = min(start, neighbor.End), max(end, neighbor.Start)
+	}
+	s.Insert(Range{start, end})
+}
+
+// InsertBounded is like Add, but exceeds MaxCount before it adds a gap, and prefers that to the previous range.
+func (s *Set) InsertBounded(r Range) {
+	if s.Insert(r); len(*s) > MaxCount {
+		index := max(1, s.findFirst(r.Start))
+		s.Insert(Range{(*s)[index-1].End, (*s)[index].Start})
+	}
+}
+
+func (s *Set) Remove(r Range) {
+	first := s.findFirst(r.Start)
 	last := first
-	var remainders []Range
-	for ; start < end && last < len(*s) && (*s)[last].Start < end; last++ {
-		if r := (*s)[last]; r.Start < start {
-			remainders = append(remainders, Range{r.Start, start})
-		}
-		if r := (*s)[last]; r.End > end {
-			remainders = append(remainders, Range{end, r.End})
-		}
+	var remainders Set
+	for ; !r.IsEmpty() && last < len(*s) && (*s)[last].Start < r.End; last++ {
+		remainders.Insert(Range{(*s)[last].Start, r.Start})
+		remainders.Insert(Range{r.End, (*s)[last].End})
 	}
 	*s = slices.Replace(*s, first, last, remainders...)
+}
+
+// RemoveBounded is Remove for a set that may be too large: at MaxCount it splits no range.
+func (s *Set) RemoveBounded(r Range) {
+	index := s.findFirst(r.Start)
+	splitsRange := index < len(*s) && (*s)[index].Start < r.Start && r.End < (*s)[index].End
+	if !splitsRange || len(*s) < MaxCount {
+		s.Remove(r)
+	}
+}
+
+// Intersect returns the parts of s that are in r.
+func (s Set) Intersect(r Range) (parts Set) {
+	for index := s.findFirst(r.Start); !r.IsEmpty() && index < len(s) && s[index].Start < r.End; index++ {
+		parts = append(parts, s[index].Intersect(r))
+	}
+	return parts
 }
 
 func (s Set) CountBytes() (count int64) {
@@ -64,10 +97,15 @@ func (s Set) CountBytes() (count int64) {
 	return count
 }
 
+func (s Set) Overlaps(r Range) bool {
+	index := s.findFirst(r.Start)
+	return !r.IsEmpty() && index < len(s) && s[index].Start < r.End
+}
+
 // Clip returns a copy of the part of s below size.
 func (s Set) Clip(size int64) Set {
 	clipped := slices.Clone(s)
-	clipped.Remove(size, math.MaxInt64)
+	clipped.Remove(From(size))
 	return clipped
 }
 
@@ -89,6 +127,16 @@ func (s Set) Subtract(other Set) (parts Set) {
 	return parts
 }
 
+// Encode returns the start and the end of each of ranges.
+func Encode(ranges Set) (bounds []int64) {
+	bounds = slices.Grow(bounds, 2*len(ranges))
+	for _, r := range ranges {
+		bounds = append(bounds, r.Start, r.End)
+	}
+	return bounds
+}
+
+// Decode is the inverse of Encode. The ranges in bounds may overlap, and be in any order.
 func Decode(bounds []int64) (ranges Set) {
 	for index := 0; index+1 < len(bounds); index += 2 {
 		ranges.Add(bounds[index], bounds[index+1])
@@ -96,14 +144,7 @@ func Decode(bounds []int64) (ranges Set) {
 	return ranges
 }
 
+// Join returns the union of a and b.
 func Join(a, b Set) Set {
 	return Decode(slices.Concat(Encode(a), Encode(b)))
-}
-
-func Encode(ranges Set) (bounds []int64) {
-	bounds = slices.Grow(bounds, 2*len(ranges))
-	for _, r := range ranges {
-		bounds = append(bounds, r.Start, r.End)
-	}
-	return bounds
 }

@@ -15,7 +15,7 @@ func TestRangeSetMatchesBitmap(t *testing.T) {
 		if isAdded {
 			ranges.Add(start, end)
 		} else {
-			ranges.Remove(start, end)
+			ranges.Remove(Range{start, end})
 		}
 		for offset := start; offset < end; offset++ {
 			bitmap[offset] = isAdded

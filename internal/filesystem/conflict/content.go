@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"io"
+
+	"sitefs/internal/filesystem/byterange"
 )
 
 const (
@@ -111,12 +113,12 @@ func compareContents(saved, older, newer *io.SectionReader, isNewerPatched bool)
 
 // mayUndoShiftedChange reports whether one of edits could undo one of changes, which lie in gaps of the newer version. A hunk
 // can lie anywhere between the anchors around it, unless it keeps the size of content that is not repetitive.
-func mayUndoShiftedChange(older, newer *io.SectionReader, changes []hunk, gaps []byteRange, edits []hunk) bool {
+func mayUndoShiftedChange(older, newer *io.SectionReader, changes []hunk, gaps []byterange.Range, edits []hunk) bool {
 	isRepetitive := newRepetitionCheck(older, newer)
 	for index, change := range changes {
 		gap := hunk{target: gaps[index]}
-		gap.source = byteRange{change.source.start - (change.target.start - gap.target.start), change.source.end + gap.target.end - change.target.end}
-		if mayUndoChange(change, edits, gap.target) && (change.source.getSize() != change.target.getSize() || isRepetitive(gap)) {
+		gap.source = byterange.Range{Start: change.source.Start - (change.target.Start - gap.target.Start), End: change.source.End + gap.target.End - change.target.End}
+		if mayUndoChange(change, edits, gap.target) && (change.source.GetSize() != change.target.GetSize() || isRepetitive(gap)) {
 			return true
 		}
 	}
@@ -128,13 +130,13 @@ func mayUndoShiftedChange(older, newer *io.SectionReader, changes []hunk, gaps [
 func newRepetitionCheck(source, target *io.SectionReader) func(gap hunk) bool {
 	const maxCheckedBytes = 1 << 20
 	var checkedBytes int64
-	hasRepetition := func(content *io.SectionReader, r byteRange) bool {
-		r = byteRange{max(0, r.start-maxShiftBytes), min(content.Size(), r.end+maxShiftBytes)}
-		if checkedBytes += r.getSize(); checkedBytes > maxCheckedBytes {
+	hasRepetition := func(content *io.SectionReader, r byterange.Range) bool {
+		r = byterange.Range{Start: max(0, r.Start-maxShiftBytes), End: min(content.Size(), r.End+maxShiftBytes)}
+		if checkedBytes += r.GetSize(); checkedBytes > maxCheckedBytes {
 			return true
 		}
-		data, sequences := make([]byte, r.getSize()), map[[minRowBytes]byte]bool{}
-		if readFullAt(content, data, r.start) != nil {
+		data, sequences := make([]byte, r.GetSize()), map[[minRowBytes]byte]bool{}
+		if readFullAt(content, data, r.Start) != nil {
 			return true
 		}
 		for ; len(data) >= minRowBytes; data = data[1:] {
@@ -154,22 +156,22 @@ func restoresRemovedBytes(saved, older *io.SectionReader, changes, edits []hunk)
 	const maxSearchBytes = 64 << 20
 	var searchedBytes int64
 	for _, change := range changes {
-		removedBytes := change.source.getSize()
-		if addedBytes := change.target.getSize(); removedBytes < minRowBytes || addedBytes > 0 && removedBytes < addedBytes+distinctiveBytes {
+		removedBytes := change.source.GetSize()
+		if addedBytes := change.target.GetSize(); removedBytes < minRowBytes || addedBytes > 0 && removedBytes < addedBytes+distinctiveBytes {
 			continue
 		}
 		removed := make([]byte, min(removedBytes/2+1, distinctiveBytes))
-		if err := readFullAt(older, removed, change.source.start); err != nil {
+		if err := readFullAt(older, removed, change.source.Start); err != nil {
 			return false, err
 		}
 		for _, edit := range edits {
-			if searchedBytes++; edit.target.getSize() == 0 {
+			if searchedBytes++; edit.target.GetSize() == 0 {
 				continue
 			}
 			// An insertion can be aligned up to its own length away, or be split into several hunks.
-			marginBytes := min(removedBytes, max(edit.target.getSize(), distinctiveBytes))
-			end := min(saved.Size(), edit.target.end+marginBytes)
-			for start := max(0, edit.target.start-marginBytes); start < end; start += readBufferBytes {
+			marginBytes := min(removedBytes, max(edit.target.GetSize(), distinctiveBytes))
+			end := min(saved.Size(), edit.target.End+marginBytes)
+			for start := max(0, edit.target.Start-marginBytes); start < end; start += readBufferBytes {
 				block := make([]byte, min(end-start, readBufferBytes+distinctiveBytes))
 				searchedBytes += int64(len(block))
 				if err := readFullAt(saved, block, start); err != nil || searchedBytes > maxSearchBytes || bytes.Contains(block, removed) {
@@ -183,18 +185,18 @@ func restoresRemovedBytes(saved, older *io.SectionReader, changes, edits []hunk)
 
 // findEquivalentSpan returns the range of target in which change could equally lie, with the context that
 // identifies it. A row that is inserted or removed among similar ones can be shifted as far as they are equal.
-func findEquivalentSpan(change hunk, source, target *io.SectionReader) (byteRange, error) {
+func findEquivalentSpan(change hunk, source, target *io.SectionReader) (byterange.Range, error) {
 	span := change.target
-	if change.source.getSize() > 0 && change.target.getSize() > 0 {
+	if change.source.GetSize() > 0 && change.target.GetSize() > 0 {
 		return span, nil
 	}
 	m := newMatcher(source, target)
-	length := min(change.source.start, change.target.start)
-	leftBytes, leftErr := m.countEqualBytes(change.source.end-length, change.target.end-length, length, true)
-	length = min(source.Size()-change.source.end, target.Size()-change.target.end)
-	rightBytes, rightErr := m.countEqualBytes(change.source.start, change.target.start, length, false)
+	length := min(change.source.Start, change.target.Start)
+	leftBytes, leftErr := m.countEqualBytes(change.source.End-length, change.target.End-length, length, true)
+	length = min(source.Size()-change.source.End, target.Size()-change.target.End)
+	rightBytes, rightErr := m.countEqualBytes(change.source.Start, change.target.Start, length, false)
 	if leftBytes+rightBytes > 0 {
-		span = byteRange{span.start - leftBytes - contextBytes, min(span.end+rightBytes+contextBytes, target.Size())}
+		span = byterange.Range{Start: span.Start - leftBytes - contextBytes, End: min(span.End+rightBytes+contextBytes, target.Size())}
 	}
 	return span, errors.Join(leftErr, rightErr)
 }
@@ -202,21 +204,21 @@ func findEquivalentSpan(change hunk, source, target *io.SectionReader) (byteRang
 // measureKeptSource reports whether edits leave the source side of change and its context intact, and
 // how many of its bytes they keep. All have the same source, of sizeBytes.
 func measureKeptSource(change hunk, sizeBytes int64, edits []hunk) (isIntact bool, keptBytes int64) {
-	required := byteRange{change.source.start - contextBytes, change.source.end + contextBytes}
-	switch size := change.source.getSize(); {
-	case size < change.target.getSize(): // Added bytes, even at an end, could be those that this side lacks.
+	required := byterange.Range{Start: change.source.Start - contextBytes, End: change.source.End + contextBytes}
+	switch size := change.source.GetSize(); {
+	case size < change.target.GetSize(): // Added bytes, even at an end, could be those that this side lacks.
 	case size >= distinctiveBytes:
 		required = change.source
 	default:
-		required = byteRange{max(required.start, 0), min(required.end, sizeBytes)}
+		required = byterange.Range{Start: max(required.Start, 0), End: min(required.End, sizeBytes)}
 	}
 	overlapping := listOverlappingHunks(edits, required)
 	if len(overlapping) == 0 {
 		return true, change.getSize()
 	}
-	keptBytes = change.source.getSize()
+	keptBytes = change.source.GetSize()
 	for _, edit := range overlapping {
-		keptBytes -= max(0, min(edit.source.end, change.source.end)-max(edit.source.start, change.source.start))
+		keptBytes -= max(0, min(edit.source.End, change.source.End)-max(edit.source.Start, change.source.Start))
 	}
 	if keptBytes < contextBytes { // So few bytes match by chance.
 		return false, 0

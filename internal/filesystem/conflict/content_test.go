@@ -100,7 +100,7 @@ func TestHunksRebuildTheTarget(t *testing.T) {
 		hunks, err := listHunks(source, target)
 		require.NoError(t, err)
 		for _, h := range slices.Backward(hunks) {
-			data = slices.Replace(data, int(h.source.start), int(h.source.end), expected[h.target.start:h.target.end]...)
+			data = slices.Replace(data, int(h.source.Start), int(h.source.End), expected[h.target.Start:h.target.End]...)
 		}
 		require.True(t, bytes.Equal(expected, data))
 	}

@@ -11,6 +11,8 @@ import (
 	"sort"
 
 	"github.com/cespare/xxhash/v2"
+
+	"sitefs/internal/filesystem/byterange"
 )
 
 // This file is a patience diff over content-defined chunks. Diff libraries hold both inputs in memory,
@@ -26,23 +28,19 @@ const (
 	readBufferBytes = 256 << 10
 )
 
-type byteRange struct{ start, end int64 }
-
-func (r byteRange) getSize() int64 { return r.end - r.start }
-
 // hunk replaces a range of the source with a range of the target. At most one of them is empty.
-type hunk struct{ source, target byteRange }
+type hunk struct{ source, target byterange.Range }
 
-func (h hunk) getSize() int64 { return max(h.source.getSize(), h.target.getSize()) }
+func (h hunk) getSize() int64 { return max(h.source.GetSize(), h.target.GetSize()) }
 
 // listOverlappingHunks returns the hunks that replace bytes of sourceRange or insert between two of them.
-func listOverlappingHunks(hunks []hunk, sourceRange byteRange) []hunk {
-	hunks = hunks[sort.Search(len(hunks), func(index int) bool { return hunks[index].source.end > sourceRange.start }):]
-	return hunks[:sort.Search(len(hunks), func(index int) bool { return hunks[index].source.start >= sourceRange.end })]
+func listOverlappingHunks(hunks []hunk, sourceRange byterange.Range) []hunk {
+	hunks = hunks[sort.Search(len(hunks), func(index int) bool { return hunks[index].source.End > sourceRange.Start }):]
+	return hunks[:sort.Search(len(hunks), func(index int) bool { return hunks[index].source.Start >= sourceRange.End })]
 }
 
 type chunk struct {
-	byteRange
+	byterange.Range
 	hash uint64
 }
 
@@ -90,14 +88,14 @@ func splitContent(reader *io.SectionReader, chunkBytes int) (chunkedContent, err
 			index = -1
 		}
 		content.indexes[hash] = index
-		content.chunks = append(content.chunks, chunk{byteRange{offset, offset + int64(len(scanner.Bytes()))}, hash})
+		content.chunks = append(content.chunks, chunk{byterange.Range{Start: offset, End: offset + int64(len(scanner.Bytes()))}, hash})
 	}
 	return content, scanner.Err()
 }
 
 // anchor is a chunk that occurs once in the source and once in the target.
 type anchor struct {
-	source, target byteRange
+	source, target byterange.Range
 	// previous is the index of the anchor before this one in the longest ordered sequence, or -1.
 	previous int
 }
@@ -112,13 +110,13 @@ func listAnchors(source, target chunkedContent) (ordered []anchor) {
 		if !exists || sourceIndex < 0 || target.indexes[targetChunk.hash] < 0 {
 			continue
 		}
-		sourceRange := source.chunks[sourceIndex].byteRange
-		length := sort.Search(len(lastIndexes)-1, func(index int) bool { return anchors[lastIndexes[index+1]].source.start > sourceRange.start })
+		sourceRange := source.chunks[sourceIndex].Range
+		length := sort.Search(len(lastIndexes)-1, func(index int) bool { return anchors[lastIndexes[index+1]].source.Start > sourceRange.Start })
 		if length+1 == len(lastIndexes) {
 			lastIndexes = append(lastIndexes, 0)
 		}
 		lastIndexes[length+1] = len(anchors)
-		anchors = append(anchors, anchor{sourceRange, targetChunk.byteRange, lastIndexes[length]})
+		anchors = append(anchors, anchor{sourceRange, targetChunk.Range, lastIndexes[length]})
 	}
 	for index := lastIndexes[len(lastIndexes)-1]; index >= 0; index = anchors[index].previous {
 		ordered = append(ordered, anchors[index])
@@ -134,17 +132,17 @@ func listHunks(source, target chunkedContent) ([]hunk, error) {
 }
 
 // listHunksWithGaps also returns, for each hunk, the range of target between the anchors around it.
-func listHunksWithGaps(source, target chunkedContent) (hunks []hunk, targetGaps []byteRange, err error) {
-	end := anchor{source: byteRange{start: source.reader.Size()}, target: byteRange{start: target.reader.Size()}}
+func listHunksWithGaps(source, target chunkedContent) (hunks []hunk, targetGaps []byterange.Range, err error) {
+	end := anchor{source: byterange.Range{Start: source.reader.Size()}, target: byterange.Range{Start: target.reader.Size()}}
 	m := newMatcher(source.reader, target.reader)
 	var previous anchor
 	for _, next := range append(listAnchors(source, target), end) {
-		gap, err := m.trimEqualBytes(hunk{byteRange{previous.source.end, next.source.start}, byteRange{previous.target.end, next.target.start}})
+		gap, err := m.trimEqualBytes(hunk{byterange.Range{Start: previous.source.End, End: next.source.Start}, byterange.Range{Start: previous.target.End, End: next.target.Start}})
 		if err != nil {
 			return nil, nil, err
 		}
 		if gap.getSize() > 0 {
-			hunks, targetGaps = append(hunks, gap), append(targetGaps, byteRange{previous.target.end, next.target.start})
+			hunks, targetGaps = append(hunks, gap), append(targetGaps, byterange.Range{Start: previous.target.End, End: next.target.Start})
 		}
 		previous = next
 	}
@@ -163,11 +161,13 @@ func newMatcher(source, target *io.SectionReader) *matcher {
 
 // trimEqualBytes removes the common prefix and suffix of the two ranges of gap.
 func (m *matcher) trimEqualBytes(gap hunk) (hunk, error) {
-	length := min(gap.source.getSize(), gap.target.getSize())
-	prefixBytes, prefixErr := m.countEqualBytes(gap.source.start, gap.target.start, length, false)
+	length := min(gap.source.GetSize(), gap.target.GetSize())
+	prefixBytes, prefixErr := m.countEqualBytes(gap.source.Start, gap.target.Start, length, false)
 	length -= prefixBytes
-	suffixBytes, suffixErr := m.countEqualBytes(gap.source.end-length, gap.target.end-length, length, true)
-	trim := func(r byteRange) byteRange { return byteRange{r.start + prefixBytes, r.end - suffixBytes} }
+	suffixBytes, suffixErr := m.countEqualBytes(gap.source.End-length, gap.target.End-length, length, true)
+	trim := func(r byterange.Range) byterange.Range {
+		return byterange.Range{Start: r.Start + prefixBytes, End: r.End - suffixBytes}
+	}
 	return hunk{trim(gap.source), trim(gap.target)}, errors.Join(prefixErr, suffixErr)
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/unpack"
 )
 
@@ -46,7 +47,7 @@ func CompareUnpacked(origin Origin, saved, older, newer *io.SectionReader, maxBy
 	}
 	for index, change := range changes {
 		// In repetitive content, a change of length can lie anywhere between the anchors around its hunk.
-		if gap := changeGaps[index]; change.source.getSize() != change.target.getSize() && mayUndoChange(change, edits, gap) {
+		if gap := changeGaps[index]; change.source.GetSize() != change.target.GetSize() && mayUndoChange(change, edits, gap) {
 			return origin, false
 		}
 	}
@@ -61,17 +62,17 @@ func CompareUnpacked(origin Origin, saved, older, newer *io.SectionReader, maxBy
 }
 
 // mayUndoChange reports whether one of edits at or near span could undo change. Inserting more, or removing more, undoes nothing.
-func mayUndoChange(change hunk, edits []hunk, span byteRange) bool {
-	return slices.ContainsFunc(listOverlappingHunks(edits, byteRange{span.start - maxShiftBytes - 1, span.end + maxShiftBytes + 1}), func(edit hunk) bool {
-		isNear := max(span.start-edit.source.end, edit.source.start-span.end) <= max(getShiftBytes(change), getShiftBytes(edit))
-		return isNear && (change.source.getSize() > 0 || edit.source.getSize() > 0) && (change.target.getSize() > 0 || edit.target.getSize() > 0)
+func mayUndoChange(change hunk, edits []hunk, span byterange.Range) bool {
+	return slices.ContainsFunc(listOverlappingHunks(edits, byterange.Range{Start: span.Start - maxShiftBytes - 1, End: span.End + maxShiftBytes + 1}), func(edit hunk) bool {
+		isNear := max(span.Start-edit.source.End, edit.source.Start-span.End) <= max(getShiftBytes(change), getShiftBytes(edit))
+		return isNear && (change.source.GetSize() > 0 || edit.source.GetSize() > 0) && (change.target.GetSize() > 0 || edit.target.GetSize() > 0)
 	})
 }
 
 // getShiftBytes returns how far from h the diff of another pair of versions can place the same row. A row that is inserted,
 // removed or moved can be aligned up to its own length away.
 func getShiftBytes(h hunk) int64 {
-	if h.source.getSize() == h.target.getSize() {
+	if h.source.GetSize() == h.target.GetSize() {
 		return 0
 	}
 	return min(h.getSize(), maxShiftBytes)
@@ -81,7 +82,7 @@ func getShiftBytes(h hunk) int64 {
 // CompareContents, it accepts edits right beside those changes. It accepts none within one: two editors that rewrite a file
 // alike share a large change, in which the newer version's own edit may be a single digit.
 func editsBesideChanges(saved, older, newer []byte, changes, edits []hunk) bool {
-	var olderRanges, newerRanges []byteRange
+	var olderRanges, newerRanges []byterange.Range
 	for _, change := range changes {
 		if mayUndoChange(change, edits, change.target) {
 			return false
@@ -100,7 +101,7 @@ func openBytes(content []byte) *io.SectionReader {
 }
 
 // listByteHunks is listHunksWithGaps for contents in memory.
-func listByteHunks(source, target []byte) ([]hunk, []byteRange, error) {
+func listByteHunks(source, target []byte) ([]hunk, []byterange.Range, error) {
 	chunkBytes := selectChunkBytes(int64(max(len(source), len(target))))
 	sourceChunks, sourceErr := splitContent(openBytes(source), chunkBytes)
 	targetChunks, targetErr := splitContent(openBytes(target), chunkBytes)
@@ -117,15 +118,15 @@ func hashPhrase(content []byte) uint64 {
 }
 
 // countPhrases counts the distinct phrases at changes of content that other has nowhere, and those of them that saved has.
-func countPhrases(content []byte, changes []byteRange, other, saved []byte) (distinctiveCount, savedCount int) {
+func countPhrases(content []byte, changes []byterange.Range, other, saved []byte) (distinctiveCount, savedCount int) {
 	var changedBytes int64
 	for _, change := range changes {
-		changedBytes += change.getSize() + phraseBytes
+		changedBytes += change.GetSize() + phraseBytes
 	}
 	phrases := &phraseSet{hashes: map[uint64]struct{}{}}
 	sampleDivisor := uint64(changedBytes/maxPhraseCount + 1)
 	for _, change := range changes {
-		for offset := max(0, change.start-phraseBytes+1); offset < change.end && offset+phraseBytes <= int64(len(content)); offset++ {
+		for offset := max(0, change.Start-phraseBytes+1); offset < change.End && offset+phraseBytes <= int64(len(content)); offset++ {
 			if hash := hashPhrase(content[offset:]); (hash>>32)%sampleDivisor == 0 && len(phrases.hashes) < 2*maxPhraseCount {
 				phrases.add(hash)
 			}

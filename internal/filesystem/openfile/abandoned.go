@@ -3,6 +3,8 @@ package openfile
 import (
 	"cmp"
 	"slices"
+
+	"sitefs/internal/filesystem/byterange"
 )
 
 // A session that ends without a flush cannot take back the writes that another has merged. If both lock, those are a
@@ -67,14 +69,14 @@ func (s *Session) replaceLostWrites(source version, effects *Effects) {
 		return
 	}
 	m := merge{source: source, end: source.end}
-	for e := range s.view.writes.listOverlapping(rangeFrom(0)) {
+	for e := range s.view.writes.listOverlapping(byterange.From(0)) {
 		if needsKeeping(e.id) {
 			return
 		} else if !source.vector.includes(e.id) {
 			m.changes = append(m.changes, slices.DeleteFunc(source.writes.split(e.Range), func(part extent) bool { return !s.view.vector.includes(part.id) })...)
 		}
 	}
-	for e := range source.writes.listOverlapping(rangeFrom(0)) {
+	for e := range source.writes.listOverlapping(byterange.From(0)) {
 		if !s.view.vector.includes(e.id) {
 			m.changes = append(m.changes, e)
 		}

@@ -1,6 +1,9 @@
 package openfile
 
-import "sitefs/internal/filesystem/statecodec"
+import (
+	"sitefs/internal/filesystem/byterange"
+	"sitefs/internal/filesystem/statecodec"
+)
 
 // This file visits every field of a Stream for package statecodec, so that another process continues it exactly. A change
 // of what it visits needs another vfs.stateVersion.
@@ -116,7 +119,7 @@ func (v streamVisitor) visitWriteID(id *writeID, c *statecodec.Codec) {
 	statecodec.Integer(c, &id.counter)
 }
 
-func visitRanges(c *statecodec.Codec, sets ...*rangeSet) {
+func visitRanges(c *statecodec.Codec, sets ...*byterange.Set) {
 	for _, set := range sets {
 		statecodec.Ranges(c, set, func(r *Range) (start, end *int64) { return &r.Start, &r.End })
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"sitefs/internal/filesystem/byterange"
 )
 
 // Placement says where a draft is stored.
@@ -150,9 +152,9 @@ func (s *Stream) ListContributions(d Draft) (contributions []Contribution) {
 		}
 		session := last.session
 		extents := d.draft.writes.listWrittenAfter(writeID{session, s.head.vector.getCounter(session)})
-		var written rangeSet
+		var written byterange.Set
 		for _, e := range slices.SortedFunc(extents, func(a, b extent) int { return cmp.Compare(a.Start, b.Start) }) {
-			written.add(e.Range)
+			written.Insert(e.Range)
 		}
 		hasReadHead := session.hasRead && session.readVector.join(last).includesAll(s.head.vector)
 		contributions = append(contributions, Contribution{session, written, hasReadHead})

@@ -1,6 +1,10 @@
 package openfile
 
-import "slices"
+import (
+	"slices"
+
+	"sitefs/internal/filesystem/byterange"
+)
 
 // minCompactedLength keeps small states from being compacted at every write.
 const minCompactedLength = 256
@@ -55,7 +59,7 @@ func (s *Stream) compact() {
 	inclusion := make([]byte, len(states))
 	for _, compacted := range states {
 		writes := newWriteMap()
-		for e := range compacted.writes.listOverlapping(rangeFrom(0)) {
+		for e := range compacted.writes.listOverlapping(byterange.From(0)) {
 			isCommon := true
 			for index, other := range states {
 				if inclusion[index] = 1; !other.vector.includes(e.id) {

@@ -31,7 +31,7 @@ func (c *conflictCopy) isReplaceableBy(d *draft) bool {
 	}
 	isForeign := func(e extent) bool { return e.id.session != d.author && e.id.session != c.displacedBy }
 	for e := range d.writes.listWrittenAfter(writeID{d.author, c.vector.getCounter(d.author)}) {
-		if e.Start < c.end.size && slices.ContainsFunc(c.writes.split(e.intersect(Range{End: c.end.size})), isForeign) {
+		if e.Start < c.end.size && slices.ContainsFunc(c.writes.split(e.Intersect(Range{End: c.end.size})), isForeign) {
 			return false
 		}
 	}

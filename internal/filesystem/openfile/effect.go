@@ -1,5 +1,10 @@
 package openfile
 
+import "sitefs/internal/filesystem/byterange"
+
+// Range is the bytes from offset Start up to, and without, End.
+type Range = byterange.Range
+
 // ContentID names a sequence of bytes that the caller holds for a Stream. It is never zero or reused.
 // The content of a head or a draft is immutable. Any other is a buffer that an Effect has created.
 type ContentID uint64

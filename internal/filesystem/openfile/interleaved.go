@@ -1,6 +1,10 @@
 package openfile
 
-import "slices"
+import (
+	"slices"
+
+	"sitefs/internal/filesystem/byterange"
+)
 
 // A device that writes before and after another's overlapping writes gets a file server's result. For a shared file
 // that is right. For a document it is a mix of two saves, and the requests are the same. So each device's content is
@@ -12,12 +16,12 @@ const maxOverwrittenCount = 4
 // isolatedSave has what a session and the others would have saved if their writes had not merged.
 type isolatedSave struct {
 	// written covers the session's writes, and displaced those of them that a merge has replaced.
-	written, displaced rangeSet
+	written, displaced byterange.Set
 	// merged covers what merges have changed in the view since its first change, and it has not replaced. Compaction
 	// forgets who has written published bytes, so the view cannot tell.
-	merged rangeSet
+	merged byterange.Set
 	// lastTurn covers its last writes that no merge has come between. hasMerged is set from a merge to the next change.
-	lastTurn  rangeSet
+	lastTurn  byterange.Set
 	hasMerged bool
 	// hasEmptied is set if the session's last resize was to 0.
 	hasEmptied bool
@@ -51,7 +55,7 @@ func (s *Session) isLockedAgainst(id writeID) bool { return s.hasLocked && isOrd
 func (s *Session) listDisplaced(m merge) (displaced []Range) {
 	for _, change := range m.changes {
 		if !s.isLockedAgainst(change.id) {
-			displaced = append(displaced, s.isolated.written.intersect(change.Range)...)
+			displaced = append(displaced, s.isolated.written.Intersect(change.Range)...)
 		}
 	}
 	return displaced
@@ -65,7 +69,7 @@ func (s *Session) isUnseenByRead(source version, r Range) bool {
 	}
 	m, ok := s.view.planMerge(source)
 	seesOtherSize := m.end.size != s.Size() && (s.hasQueriedSize || r.End > min(m.end.size, s.Size()))
-	if !ok || seesOtherSize || m.listChangedRanges().overlaps(r) {
+	if !ok || seesOtherSize || m.listChangedRanges().Overlaps(r) {
 		return false
 	}
 	return !slices.Contains(s.stream.listFlushed(), source) || len(s.listDisplaced(m)) > 0
@@ -75,7 +79,7 @@ func (s *Session) isUnseenByRead(source version, r Range) bool {
 func (s *Session) recordDisplacement(m merge, effects *Effects) bool {
 	isolated, displaced := &s.isolated, s.listDisplaced(m)
 	for _, r := range displaced {
-		isolated.displaced.addBounded(r)
+		isolated.displaced.InsertBounded(r)
 	}
 	if isolated.content == 0 && len(displaced) > 0 {
 		isolated.content, isolated.size = s.stream.createBuffer(s.Content(), effects), s.written.end.size
@@ -97,8 +101,8 @@ func (s *Session) isolateWrite(r Range, effects *Effects) {
 		isolated.written, isolated.displaced = nil, nil
 	}
 	isolated.beginChange()
-	isolated.written.addBounded(r)
-	isolated.lastTurn.addBounded(r)
+	isolated.written.InsertBounded(r)
+	isolated.lastTurn.InsertBounded(r)
 	if s.continueIsolatedSave(r, max(s.Size(), r.End), effects); isolated.content != 0 {
 		*effects = append(*effects, Effect{Kind: EffectCopy, Target: isolated.content, Source: s.Content(), Range: r})
 		isolated.size = max(isolated.size, r.End)
@@ -110,9 +114,9 @@ func (s *Session) isolateResize(size int64, effects *Effects) {
 	isolated := &s.isolated
 	isolated.beginChange()
 	isolated.hasEmptied = size == 0
-	isolated.written.remove(rangeFrom(size))
-	isolated.lastTurn.remove(rangeFrom(size))
-	if s.continueIsolatedSave(rangeFrom(size), size, effects); isolated.content != 0 {
+	isolated.written.Remove(byterange.From(size))
+	isolated.lastTurn.Remove(byterange.From(size))
+	if s.continueIsolatedSave(byterange.From(size), size, effects); isolated.content != 0 {
 		effects.resize(isolated.content, size)
 		isolated.size = size
 	}
@@ -128,17 +132,17 @@ func (i *isolatedSave) beginChange() {
 // continueIsolatedSave keeps or releases the contents for a change of r, after which the session has size bytes.
 func (s *Session) continueIsolatedSave(r Range, size int64, effects *Effects) {
 	isolated := &s.isolated
-	if isolated.displaced.removeBounded(r); len(isolated.displaced) == 0 {
+	if isolated.displaced.RemoveBounded(r); len(isolated.displaced) == 0 {
 		isolated.releaseContent(effects)
 	}
 	if len(isolated.overwritten) > 0 && slices.Equal(isolated.lastTurn, isolated.written) {
 		isolated.releaseOverwritten(effects)
 	}
 	var merged []extent
-	for _, part := range isolated.merged.intersect(r.intersect(Range{End: s.Size()})) {
+	for _, part := range isolated.merged.Intersect(r.Intersect(Range{End: s.Size()})) {
 		merged = append(merged, s.view.writes.split(part)...)
 	}
-	isolated.merged.removeBounded(r)
+	isolated.merged.RemoveBounded(r)
 	for _, e := range merged {
 		isKept := slices.ContainsFunc(isolated.overwritten, func(kept replacedVersion) bool { return kept.author == e.id.session && kept.vector.includes(e.id) })
 		if isKept || s.isLockedAgainst(e.id) {
@@ -147,11 +151,11 @@ func (s *Session) continueIsolatedSave(r Range, size int64, effects *Effects) {
 		isSplitSave := func(r *replacedVersion) bool {
 			return r.cause == causeSplitSave && r.replacedBy.session == s && r.author == e.id.session && r.vector.includes(e.id)
 		}
-		if index := slices.IndexFunc(s.stream.replaced, isSplitSave); index >= 0 && !isPartialUpdate(isolated.written.countBytes(), size) {
+		if index := slices.IndexFunc(s.stream.replaced, isSplitSave); index >= 0 && !isPartialUpdate(isolated.written.CountBytes(), size) {
 			s.keepOverwritten(s.stream.replaced[index].version, e.id.session, effects)
 			continue
 		}
-		if slices.Equal(isolated.lastTurn, isolated.written) || isPartialUpdate(isolated.written.countBytes(), size) {
+		if slices.Equal(isolated.lastTurn, isolated.written) || isPartialUpdate(isolated.written.CountBytes(), size) {
 			return
 		}
 		if holder, isFound := s.findHolder(e); isFound {
@@ -173,7 +177,7 @@ func (s *Session) isolateFlush(m, reverse merge, effects *Effects) {
 	if s.recordDisplacement(m, effects) {
 		isolated.isContinued = true
 	}
-	if isMixed := isolated.isContinued || len(isolated.overwritten) > 0; !isMixed || isPartialUpdate(isolated.written.countBytes(), s.Size()) {
+	if isMixed := isolated.isContinued || len(isolated.overwritten) > 0; !isMixed || isPartialUpdate(isolated.written.CountBytes(), s.Size()) {
 		return
 	}
 	for _, change := range reverse.changes {
@@ -194,7 +198,7 @@ func (s *Session) losesUnflushedSave(m merge) bool {
 		if s.isLockedAgainst(change.id) || !change.id.session.hasReadBeforeMerge {
 			continue
 		}
-		for _, e := range s.written.writes.split(change.intersect(Range{End: s.GetContentSize()})) {
+		for _, e := range s.written.writes.split(change.Intersect(Range{End: s.GetContentSize()})) {
 			if e.id.session == s && e.id.counter > s.flushedCounter {
 				lostBytes += e.End - e.Start
 			}
@@ -231,7 +235,7 @@ func (s *Session) keepOverwritten(holder version, author *Session, effects *Effe
 // There are none if it has written at most half of the stream. The caller keeps them as reported versions, after
 // the session's last flush.
 func (s *Session) ListMixedSaves() (saves []Replaced) {
-	if own := &s.isolated; own.isContinued && !isPartialUpdate(own.written.countBytes(), own.size) {
+	if own := &s.isolated; own.isContinued && !isPartialUpdate(own.written.CountBytes(), own.size) {
 		saves = append(saves, Replaced{Content: own.content, Size: own.size, Author: s, IsAmbiguous: true})
 	}
 	for _, r := range s.isolated.overwritten {
@@ -263,7 +267,7 @@ func (s *Session) findOvertakingSave() (overtaking version, isFound bool) {
 	// A write in the name of the head's author reverts what only the view has.
 	reverter := &Session{Owner: author.Owner, number: stream.allocateID(), readVector: head.vector, hasRead: true, hasLocked: author.hasLocked}
 	reversal, overtaking := writeID{reverter, 1}, version{head.clone(), head.content}
-	for e := range s.view.writes.listOverlapping(rangeFrom(0)) {
+	for e := range s.view.writes.listOverlapping(byterange.From(0)) {
 		for _, part := range head.writes.split(e.Range) {
 			if !head.vector.includes(e.id) && s.view.vector.includes(part.id) {
 				overtaking.writes.set(extent{part.Range, reversal})

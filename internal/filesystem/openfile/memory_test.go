@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"sitefs/internal/filesystem/byterange"
 )
 
 const pageBytes, pageCount = 4096, 500
@@ -20,7 +22,7 @@ var longWorkloads = map[string]func(stream *Stream, s *Session, random *rand.Ran
 	},
 	"database": func(_ *Stream, s *Session, random *rand.Rand) {
 		s.Lock()
-		s.Read(Range{0, pageBytes})
+		s.Read(Range{Start: 0, End: pageBytes})
 		writePage(s, 0)
 		writePage(s, random.Int64N(pageCount)*pageBytes)
 		flushSession(s)
@@ -28,8 +30,8 @@ var longWorkloads = map[string]func(stream *Stream, s *Session, random *rand.Ran
 }
 
 func writePage(s *Session, offset int64) {
-	s.PrepareWrite(Range{offset, offset + pageBytes})
-	s.RecordWrite(Range{offset, offset + pageBytes})
+	s.PrepareWrite(Range{Start: offset, End: offset + pageBytes})
+	s.RecordWrite(Range{Start: offset, End: offset + pageBytes})
 }
 
 func appendRow(s *Session) {
@@ -68,7 +70,7 @@ func TestMemoryDoesNotGrowWithTheNumberOfTurns(t *testing.T) {
 			assert.Less(t, s.getLength(), 4*minCompactedLength, name)
 		}
 		for _, s := range stream.sessions {
-			assert.LessOrEqual(t, len(s.unread)+len(s.overlaid), maxRangeCount, name)
+			assert.LessOrEqual(t, len(s.unread)+len(s.overlaid), byterange.MaxCount, name)
 		}
 		assert.Zero(t, len(stream.drafts)+len(stream.copies)+len(stream.replaced), name)
 	}
@@ -77,7 +79,7 @@ func TestMemoryDoesNotGrowWithTheNumberOfTurns(t *testing.T) {
 func TestOneSessionNeedsNoOtherBufferAndOneExtent(t *testing.T) {
 	s, _ := NewStream(pageBytes).Open()
 	for page := range int64(1000) {
-		r := Range{page * pageBytes, (page + 1) * pageBytes}
+		r := Range{Start: page * pageBytes, End: (page + 1) * pageBytes}
 		assert.Empty(t, append(s.PrepareWrite(r), s.RecordWrite(r)...))
 		parts, effects := s.Read(r)
 		assert.Empty(t, effects)

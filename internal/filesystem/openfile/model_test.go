@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/testbed/interleaving"
 )
 
@@ -79,11 +80,11 @@ type modelDevice struct {
 
 // staleBlocks is the Session.Owner: the blocks of the session's first head that its device has not read. It stands
 // for the caller's check for stale saves, and knows nothing of later writes, so that it hides no fault of this package.
-type staleBlocks struct{ unread, replaced rangeSet }
+type staleBlocks struct{ unread, replaced byterange.Set }
 
 func (s *staleBlocks) recordChange(r Range) {
-	for _, part := range s.unread.intersect(r) {
-		s.replaced.add(part)
+	for _, part := range s.unread.Intersect(r) {
+		s.replaced.Insert(part)
 	}
 }
 
@@ -129,7 +130,7 @@ func (f *modelFile) Apply(step interleaving.Step) (reply interleaving.Reply, err
 		_, err = f.Finish()
 		f.start(f.finished.Current)
 	default:
-		return f.applyRequest(d, step.Kind, Range{int64(step.Start), int64(step.End)})
+		return f.applyRequest(d, step.Kind, Range{Start: int64(step.Start), End: int64(step.End)})
 	}
 	return reply, err
 }
@@ -143,7 +144,7 @@ func (f *modelFile) applyRequest(d *modelDevice, kind interleaving.Kind, r Range
 		parts, effects := s.Read(r)
 		f.apply(effects)
 		reply.Content = f.read(parts...)
-		s.Owner.(*staleBlocks).unread.remove(r)
+		s.Owner.(*staleBlocks).unread.Remove(r)
 	case interleaving.Lock:
 		f.apply(s.Lock())
 		d.hasLocked = true
@@ -190,7 +191,7 @@ func (f *modelFile) open(d *modelDevice) {
 	stale := &staleBlocks{}
 	for index, letter := range []byte(f.get(session.Content())) {
 		if isLoaded := index < len(d.loaded) && d.loaded[index] == letter; !isLoaded && letter != d.letter && letter != interleaving.Hole {
-			stale.unread.add(Range{int64(index), int64(index + 1)})
+			stale.unread.Insert(Range{Start: int64(index), End: int64(index + 1)})
 		}
 	}
 	d.session, session.Owner = session, stale
@@ -198,7 +199,7 @@ func (f *modelFile) open(d *modelDevice) {
 
 func (f *modelFile) resize(s *Session, size int64) {
 	f.apply(s.RecordResize(size))
-	s.Owner.(*staleBlocks).recordChange(rangeFrom(size))
+	s.Owner.(*staleBlocks).recordChange(byterange.From(size))
 }
 
 func (f *modelFile) flush(s *Session) error {

@@ -1,6 +1,10 @@
 package openfile
 
-import "errors"
+import (
+	"errors"
+
+	"sitefs/internal/filesystem/byterange"
+)
 
 // ErrIncomplete means that a change of the session was refused and has not been repeated.
 var ErrIncomplete = errors.New("an earlier write of the save was refused")
@@ -8,9 +12,9 @@ var ErrIncomplete = errors.New("an earlier write of the save was refused")
 // refusal holds the failed changes of a session.
 type refusal struct {
 	// missing holds the ranges of failed writes that no later write has covered.
-	missing rangeSet
+	missing byterange.Set
 	// unresized is like missing for the failed change to refusedSize. Repeating that change empties it.
-	unresized   rangeSet
+	unresized   byterange.Set
 	refusedSize int64
 	// flushedSize is the size before the unflushed changes.
 	flushedSize int64
@@ -23,15 +27,15 @@ func (s *Session) RefuseWrite(r Range) {
 	if !s.IsDirty() {
 		s.refusal.flushedSize = s.Size()
 	}
-	s.refusal.missing.addBounded(Range{r.Start, max(r.End, r.Start+1)})
+	s.refusal.missing.InsertBounded(Range{Start: r.Start, End: max(r.End, r.Start+1)})
 }
 
 // RefuseResize is RefuseWrite for a change of the size.
 func (s *Session) RefuseResize(size int64) {
 	if s.refusal.refusedSize = size; size < s.Size() {
-		s.refusal.unresized.addBounded(Range{size, s.Size()})
+		s.refusal.unresized.InsertBounded(Range{Start: size, End: s.Size()})
 	} else {
-		s.refusal.unresized.addBounded(Range{max(size, 1) - 1, max(size, 1)})
+		s.refusal.unresized.InsertBounded(Range{Start: max(size, 1) - 1, End: max(size, 1)})
 	}
 }
 
@@ -44,8 +48,8 @@ func (s *Session) IsIncomplete() bool {
 }
 
 func (r *refusal) recordWrite(written Range) {
-	r.missing.remove(written)
-	r.unresized.remove(written)
+	r.missing.Remove(written)
+	r.unresized.Remove(written)
 	r.isAwaitingWrite = false
 }
 
@@ -55,15 +59,15 @@ func (r *refusal) recordResize(size int64) {
 	if size == r.refusedSize {
 		r.unresized = nil
 	}
-	removed := rangeFrom(size)
-	if !r.missing.overlaps(removed) && !r.unresized.overlaps(removed) {
+	removed := byterange.From(size)
+	if !r.missing.Overlaps(removed) && !r.unresized.Overlaps(removed) {
 		return
 	}
-	r.missing.remove(removed)
-	r.unresized.remove(removed)
+	r.missing.Remove(removed)
+	r.unresized.Remove(removed)
 	if size == r.flushedSize {
 		r.isAwaitingWrite = true
 	} else {
-		r.missing.add(Range{size, size + 1})
+		r.missing.Insert(Range{Start: size, End: size + 1})
 	}
 }

@@ -35,7 +35,7 @@ func TestRefusedResizeMustBeRepeated(t *testing.T) {
 	for _, size := range []int64{0, 2, 8} {
 		s, _ := NewStream(4).Open()
 		s.RefuseResize(size)
-		s.RecordWrite(Range{0, 1})
+		s.RecordWrite(Range{Start: 0, End: 1})
 		assert.True(t, s.IsIncomplete(), size)
 		s.RecordResize(size)
 		assert.False(t, s.IsIncomplete(), size)

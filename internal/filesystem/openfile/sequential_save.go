@@ -1,13 +1,17 @@
 package openfile
 
-import "slices"
+import (
+	"slices"
+
+	"sitefs/internal/filesystem/byterange"
+)
 
 // One program of a device may read while another saves. That read returns a colleague's overlapping save, as on a file
 // server, but the saving program knows nothing of it. See journal/interleaved-saves.md.
 
 // sequentialSave is the state of a session before its overlay, if its changes were then the start of a save.
 type sequentialSave struct {
-	unread, merged rangeSet
+	unread, merged byterange.Set
 	readVector     versionVector
 	hasRead        bool
 }
@@ -27,7 +31,7 @@ func (s *Session) describeSequentialSave() *sequentialSave {
 // replaced, it discards the overlay. The flush then merges the two saves or keeps both, as if nothing had been read.
 func (s *Session) resumeSequentialSave(offset int64, effects *Effects) {
 	isolated, before := &s.isolated, s.beforeOverlay
-	if before == nil || s.hasLocked || offset != isolated.written.countBytes() {
+	if before == nil || s.hasLocked || offset != isolated.written.CountBytes() {
 		return
 	}
 	// A device that has emptied a shared file, and has read all that was added since, may be taking its turn at offset 0.
@@ -48,6 +52,6 @@ func (s *Session) isolateRefill(effects *Effects) {
 	isolated := &s.isolated
 	hasOnlyEmptied := len(isolated.written) == 0 && isolated.hasEmptied
 	if hasOnlyEmptied && !s.hasLocked && isolated.content == 0 && s.Size() > 0 {
-		isolated.displaced, isolated.content, isolated.size = rangeSet{{End: s.Size()}}, s.stream.createBuffer(0, effects), 0
+		isolated.displaced, isolated.content, isolated.size = byterange.Set{{End: s.Size()}}, s.stream.createBuffer(0, effects), 0
 	}
 }

@@ -1,6 +1,10 @@
 package openfile
 
-import "slices"
+import (
+	"slices"
+
+	"sitefs/internal/filesystem/byterange"
+)
 
 // Session holds the writes of one device to a Stream. No call on another session changes its Content.
 type Session struct {
@@ -16,13 +20,13 @@ type Session struct {
 	view *state
 	// overlay is a buffer with the bytes of view in the ranges of overlaid, where it differs from written.
 	overlay  ContentID
-	overlaid rangeSet
+	overlaid byterange.Set
 	// beforeOverlay is nil without an overlay.
 	beforeOverlay *sequentialSave
 	// unread covers the bytes of view that a merge has changed since the device read them.
-	unread rangeSet
+	unread byterange.Set
 	// accepted covers the bytes that acceptLockedWrites has taken from unread, until they are read or replaced.
-	accepted rangeSet
+	accepted byterange.Set
 	// counter is that of the last write, and flushedCounter that of the last flushed one.
 	counter, flushedCounter uint64
 	// isLost means that the session has ended with unflushed writes.
@@ -105,7 +109,7 @@ func (s *Session) NeedsMerge() bool { return len(s.listSources()) > 0 }
 
 // ReadsOnlyOwnContent reports whether a Read would return only parts of Content, and zeros.
 func (s *Session) ReadsOnlyOwnContent() bool {
-	return !s.NeedsMerge() && len(s.overlaid.intersect(Range{End: s.Size()})) == 0
+	return !s.NeedsMerge() && len(s.overlaid.Intersect(Range{End: s.Size()})) == 0
 }
 
 // mergeBeforeAppend gives the view the size that other sessions have set. Unless the device has queried that, it takes
@@ -148,19 +152,19 @@ func (s *Session) mergeSource(source version, effects *Effects) {
 // copyMerge follows the change of the view by m.
 func (s *Session) copyMerge(m merge, effects *Effects) {
 	s.hasReadSinceMerge, s.isolated.hasMerged = false, true
-	hasUnflushedSave := s.IsDirty() && !isPartialUpdate(s.isolated.written.countBytes(), s.GetContentSize())
+	hasUnflushedSave := s.IsDirty() && !isPartialUpdate(s.isolated.written.CountBytes(), s.GetContentSize())
 	s.hasReadBeforeMerge = s.hasReadBeforeMerge || s.hasReadView || s.hasRead && !hasUnflushedSave
 	for _, r := range m.listChangedRanges() {
 		if s.counter > 0 {
-			s.isolated.merged.addBounded(r)
+			s.isolated.merged.InsertBounded(r)
 		}
-		s.accepted.removeBounded(r)
-		if s.unread.addBounded(r); s.overlay != 0 {
-			s.overlaid.add(r)
+		s.accepted.RemoveBounded(r)
+		if s.unread.InsertBounded(r); s.overlay != 0 {
+			s.overlaid.Insert(r)
 		}
 	}
-	s.unread.remove(rangeFrom(s.Size()))
-	s.accepted.remove(rangeFrom(s.Size()))
+	s.unread.Remove(byterange.From(s.Size()))
+	s.accepted.Remove(byterange.From(s.Size()))
 	if s.overlay != 0 {
 		m.copyChanges(s.overlay, effects)
 		return
@@ -181,7 +185,7 @@ func (s *Session) applyOverlay(effects *Effects) {
 
 // copyOverlay makes buffer, which has the bytes of Content, equal to the view.
 func (s *Session) copyOverlay(buffer ContentID, effects *Effects) {
-	for _, r := range s.overlaid.intersect(Range{End: s.Size()}) {
+	for _, r := range s.overlaid.Intersect(Range{End: s.Size()}) {
 		*effects = append(*effects, Effect{Kind: EffectCopy, Target: buffer, Source: s.overlay, Range: r})
 	}
 	effects.resize(buffer, s.Size())
@@ -197,16 +201,16 @@ func (s *Session) Read(r Range) (parts []Part, effects Effects) {
 		}
 	}
 	s.readVector, s.hasRead, s.hasReadView, s.hasReadSinceMerge = s.view.vector, true, true, true
-	s.unread.removeBounded(r)
-	s.accepted.removeBounded(r)
+	s.unread.RemoveBounded(r)
+	s.accepted.RemoveBounded(r)
 	s.acceptLockedWrites()
-	r = r.intersect(Range{End: s.Size()})
+	r = r.Intersect(Range{End: s.Size()})
 	addPart := func(content ContentID, end int64) {
 		if end > r.Start {
-			parts, r.Start = append(parts, Part{content, Range{r.Start, end}}), end
+			parts, r.Start = append(parts, Part{content, Range{Start: r.Start, End: end}}), end
 		}
 	}
-	for _, overlaid := range append(s.overlaid.intersect(r), Range{r.End, r.End}) {
+	for _, overlaid := range append(s.overlaid.Intersect(r), Range{Start: r.End, End: r.End}) {
 		addPart(s.Content(), min(overlaid.Start, s.written.end.size))
 		addPart(0, overlaid.Start)
 		addPart(s.overlay, overlaid.End)
@@ -242,7 +246,7 @@ func (s *Session) acceptLockedWrites() {
 		for _, r := range s.unread {
 			for _, e := range s.view.writes.split(r) {
 				if isOrderedByLocks(e.id) {
-					s.accepted.addBounded(e.Range)
+					s.accepted.InsertBounded(e.Range)
 				}
 			}
 		}
@@ -252,11 +256,11 @@ func (s *Session) acceptLockedWrites() {
 
 // markRead removes the bytes of the writes that isRead accepts from unread.
 func (s *Session) markRead(isRead func(writeID) bool) {
-	var unread rangeSet
+	var unread byterange.Set
 	for _, r := range s.unread {
 		for _, e := range s.view.writes.split(r) {
 			if !isRead(e.id) {
-				unread.addBounded(e.Range)
+				unread.InsertBounded(e.Range)
 			}
 		}
 	}

@@ -3,6 +3,8 @@ package openfile
 import (
 	"cmp"
 	"slices"
+
+	"sitefs/internal/filesystem/byterange"
 )
 
 // state describes a content by the writes that it consists of.
@@ -101,9 +103,9 @@ func (s *state) applyMerge(m merge) {
 	s.vector, s.end = s.vector.join(m.source.vector...), m.end
 }
 
-func (m merge) listChangedRanges() (changed rangeSet) {
+func (m merge) listChangedRanges() (changed byterange.Set) {
 	for _, e := range m.changes {
-		changed.add(e.Range)
+		changed.Insert(e.Range)
 	}
 	return changed
 }
@@ -111,10 +113,10 @@ func (m merge) listChangedRanges() (changed rangeSet) {
 // copyChanges writes the changed ranges to buffer, whose size the caller then sets.
 func (m merge) copyChanges(buffer ContentID, effects *Effects) {
 	for _, r := range m.listChangedRanges() {
-		if present := r.intersect(Range{End: m.source.end.size}); !present.isEmpty() {
+		if present := r.Intersect(Range{End: m.source.end.size}); !present.IsEmpty() {
 			*effects = append(*effects, Effect{Kind: EffectCopy, Target: buffer, Source: m.source.content, Range: present})
 		}
-		if truncated := r.intersect(rangeFrom(m.source.end.size)); !truncated.isEmpty() {
+		if truncated := r.Intersect(byterange.From(m.source.end.size)); !truncated.IsEmpty() {
 			*effects = append(*effects, Effect{Kind: EffectZero, Target: buffer, Range: truncated})
 		}
 	}

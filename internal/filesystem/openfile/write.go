@@ -1,6 +1,10 @@
 package openfile
 
-import "slices"
+import (
+	"slices"
+
+	"sitefs/internal/filesystem/byterange"
+)
 
 // QuerySize returns the size that a Read would find, and remembers that the device knows it.
 func (s *Session) QuerySize() int64 {
@@ -60,7 +64,7 @@ func (s *Session) followRotation(effects *Effects) {
 	*effects = append(*effects, s.RecordResize(0)...)
 	rows.replacedBy, stream.replaced = writeID{s, s.counter}, append(stream.replaced, rows)
 	emptied, _ := stream.findVisible()
-	for e := range emptied.writes.listOverlapping(rangeFrom(0)) {
+	for e := range emptied.writes.listOverlapping(byterange.From(0)) {
 		s.view.writes.set(extent{e.Range, rows.replacedBy})
 	}
 	s.view.vector = s.view.vector.join(emptied.vector...)
@@ -101,7 +105,7 @@ func (s *Session) updatesRecord(r Range) bool {
 	var changedBytes int64
 	for _, change := range m.changes {
 		changedBytes += change.End - change.Start
-		if slices.ContainsFunc(s.view.writes.split(change.Range), func(e extent) bool { return isOwn(e) && e.intersect(r) != e.Range }) {
+		if slices.ContainsFunc(s.view.writes.split(change.Range), func(e extent) bool { return isOwn(e) && e.Intersect(r) != e.Range }) {
 			return false
 		}
 	}
@@ -116,11 +120,11 @@ func isPartialUpdate(changedBytes, size int64) bool { return 2*changedBytes <= s
 
 // PrepareWrite precedes a write of r to Content.
 func (s *Session) PrepareWrite(r Range) (effects Effects) {
-	if !r.isEmpty() {
+	if !r.IsEmpty() {
 		s.resumeSequentialSave(r.Start, &effects)
 	}
 	switch {
-	case r.isEmpty():
+	case r.IsEmpty():
 	case r.Start == 0 && !s.lacksHeader && s.isRotated():
 		s.followRotation(&effects)
 	case s.isAppendToOthers(r.Start):
@@ -129,7 +133,7 @@ func (s *Session) PrepareWrite(r Range) (effects Effects) {
 		flushed, _ := s.stream.findVisible()
 		s.mergeSource(flushed, &effects)
 	}
-	if r.Start == 0 && !r.isEmpty() {
+	if r.Start == 0 && !r.IsEmpty() {
 		s.isolateRefill(&effects)
 	}
 	s.applyOverlay(&effects)
@@ -142,11 +146,11 @@ func (s *Session) RecordWrite(r Range) (effects Effects) {
 	if s.overlay != 0 {
 		panic("openfile: RecordWrite does not directly follow PrepareWrite")
 	}
-	if !r.isEmpty() {
+	if !r.IsEmpty() {
 		s.isolateWrite(r, &effects)
 	}
 	id := s.recordChange(r, &effects)
-	if !r.isEmpty() {
+	if !r.IsEmpty() {
 		s.lacksHeader = r.Start > 0 && (s.lacksHeader || s.Size() == 0)
 		if s.refusal.recordWrite(r); r.End > s.Size() {
 			s.view.end.size, s.view.end.setBy = r.End, id
@@ -163,7 +167,7 @@ func (s *Session) mergeBeforeResize(size int64, effects *Effects) {
 		return
 	}
 	for _, source := range s.listSources() {
-		if m, ok := s.view.planMerge(source); ok && !m.listChangedRanges().overlaps(Range{End: ownSize}) {
+		if m, ok := s.view.planMerge(source); ok && !m.listChangedRanges().Overlaps(Range{End: ownSize}) {
 			s.mergeSource(source, effects)
 		}
 	}
@@ -180,7 +184,7 @@ func (s *Session) RecordResize(size int64) (effects Effects) {
 	cutsUnmergedBytes := size > oldSize && size < s.computeMergedEnd().size
 	s.lacksHeader = size > 0 && (s.lacksHeader || oldSize == 0)
 	s.isolateResize(size, &effects)
-	id := s.recordChange(Range{size, oldSize}, &effects)
+	id := s.recordChange(Range{Start: size, End: oldSize}, &effects)
 	if size < oldSize && !s.hasRead && s.blindTruncation.session == nil {
 		s.blindTruncation = id
 	}
@@ -215,23 +219,23 @@ func (s *Session) recordChange(r Range, effects *Effects) writeID {
 		s.view.vector = s.view.vector.join(writeID{s, s.counter})
 	}
 	id := writeID{s, s.counter}
-	for _, unread := range s.unread.intersect(r) {
+	for _, unread := range s.unread.Intersect(r) {
 		for _, e := range s.view.writes.split(unread) {
 			s.keepReplacedVersion(e, id, effects)
 		}
 	}
-	if r.Start == 0 && !r.isEmpty() && len(s.unread.intersect(r)) == 0 {
+	if r.Start == 0 && !r.IsEmpty() && len(s.unread.Intersect(r)) == 0 {
 		s.keepPendingVersion(id, effects)
 	}
-	for _, accepted := range s.accepted.intersect(r) {
+	for _, accepted := range s.accepted.Intersect(r) {
 		for _, e := range s.view.writes.split(accepted) {
 			if e.id.session != s {
 				s.keepHolder(e, id, causeAcceptedBytes, effects)
 			}
 		}
 	}
-	s.unread.removeBounded(r)
-	s.accepted.removeBounded(r)
+	s.unread.RemoveBounded(r)
+	s.accepted.RemoveBounded(r)
 	s.hasQueriedSize, s.emptiedBy = false, writeID{}
 	s.view.writes.set(extent{r, id})
 	return id

@@ -102,10 +102,10 @@ func (m writeMap) listOverlapping(r Range) iter.Seq[extent] {
 // split returns extents that cover exactly r, including those with the zero writeID.
 func (m writeMap) split(r Range) (parts []extent) {
 	for e := range m.listOverlapping(r) {
-		parts = append(parts, extent{Range: Range{r.Start, e.Start}}, extent{e.intersect(r), e.id})
+		parts = append(parts, extent{Range: Range{Start: r.Start, End: e.Start}}, extent{e.Intersect(r), e.id})
 		r.Start = e.End
 	}
-	return slices.DeleteFunc(append(parts, extent{Range: r}), extent.isEmpty)
+	return slices.DeleteFunc(append(parts, extent{Range: r}), extent.IsEmpty)
 }
 
 // listWrittenAfter returns the extents of the session of id that have a later counter.
@@ -117,25 +117,25 @@ func (m writeMap) listWrittenAfter(id writeID) iter.Seq[extent] {
 
 // set replaces the range of added, and joins it with neighbors of the same write.
 func (m writeMap) set(added extent) {
-	if added.isEmpty() {
+	if added.IsEmpty() {
 		return
 	}
-	for _, e := range slices.Collect(m.listOverlapping(Range{added.Start - 1, added.End + 1})) {
+	for _, e := range slices.Collect(m.listOverlapping(Range{Start: added.Start - 1, End: added.End + 1})) {
 		m.byOffset.Delete(e)
 		m.byWrite.Delete(e)
 		m.invalidateChunk(e)
 		if e.id == added.id {
-			added.Range = Range{min(added.Start, e.Start), max(added.End, e.End)}
+			added.Range = Range{Start: min(added.Start, e.Start), End: max(added.End, e.End)}
 			continue
 		}
-		m.insert(extent{Range{e.Start, added.Start}, e.id})
-		m.insert(extent{Range{added.End, e.End}, e.id})
+		m.insert(extent{Range{Start: e.Start, End: added.Start}, e.id})
+		m.insert(extent{Range{Start: added.End, End: e.End}, e.id})
 	}
 	m.insert(added)
 }
 
 func (m writeMap) insert(e extent) {
-	if !e.isEmpty() {
+	if !e.IsEmpty() {
 		m.byOffset.ReplaceOrInsert(e)
 		m.byWrite.ReplaceOrInsert(e)
 		m.invalidateChunk(e)

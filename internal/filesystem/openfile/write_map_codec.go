@@ -44,7 +44,7 @@ func (m writeMap) encodeChangedChunks() {
 // encodeChunks returns at least one chunk for the extents that end after previousEnd, up to lastEnd.
 func (m writeMap) encodeChunks(previousEnd, lastEnd int64) (chunks []encodedChunk) {
 	var extents []extent
-	for e := range m.listOverlapping(Range{previousEnd, lastEnd}) {
+	for e := range m.listOverlapping(Range{Start: previousEnd, End: lastEnd}) {
 		if e.End <= lastEnd {
 			extents = append(extents, e)
 		}

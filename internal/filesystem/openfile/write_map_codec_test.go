@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/statecodec"
 )
 
@@ -19,7 +20,7 @@ func encodeStream(t testing.TB, stream *Stream) [][]byte {
 // listExtents returns the range, session number and counter of each extent of each state of stream.
 func listExtents(stream *Stream) (extents [][4]int64) {
 	for _, listed := range stream.listStates() {
-		for e := range listed.writes.listOverlapping(rangeFrom(0)) {
+		for e := range listed.writes.listOverlapping(byterange.From(0)) {
 			extents = append(extents, [4]int64{e.Start, e.End, int64(e.id.session.number), int64(e.id.counter)})
 		}
 	}
@@ -39,7 +40,7 @@ func TestEncodingFollowsEachChangeOfManyExtents(t *testing.T) {
 			case kind < 5:
 				flushSession(s)
 			default:
-				r := Range{offset, offset + 1 + random.Int64N([]int64{fileBytes / 16, 40}[min(1, kind-5)])}
+				r := Range{Start: offset, End: offset + 1 + random.Int64N([]int64{fileBytes / 16, 40}[min(1, kind-5)])}
 				s.Read(r)
 				s.PrepareWrite(r)
 				s.RecordWrite(r)

@@ -81,7 +81,6 @@ var stateFields = map[string]statefields.Fields{
 	"openfile.writeMap":        {Recorded: "byOffset", Derived: "byWrite chunks"},
 	"openfile.writeID":         {Recorded: "session counter"},
 	"openfile.endOfFile":       {Recorded: "size setBy truncatedBy"},
-	"openfile.Range":           {Recorded: "Start End"},
 	"openfile.Revision":        {Recorded: "content"},
 	"openfile.draft":           {Recorded: "version author"},
 	"openfile.conflictCopy":    {Recorded: "state id author displacedBy isFinal"},

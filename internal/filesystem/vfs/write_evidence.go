@@ -61,15 +61,15 @@ func (b *branch) newSessionEvidence() sessionEvidence {
 func (s *session) recordWrittenRange(start, end int64) {
 	s.recordUnloadedBase(start, end)
 	s.evidence.written.Add(start, end)
-	s.evidence.skipped.Remove(start, end)
+	s.evidence.skipped.Remove(byterange.Range{Start: start, End: end})
 	for _, r := range s.evidence.read.ListGaps(start, end) {
 		s.evidence.unread.Add(r.Start, r.End)
 	}
 	s.evidence.own.Add(start, end)
 	for _, other := range s.stream.sessions {
 		if other != s {
-			other.evidence.read.Remove(start, end)
-			other.evidence.own.Remove(start, end)
+			other.evidence.read.Remove(byterange.Range{Start: start, End: end})
+			other.evidence.own.Remove(byterange.Range{Start: start, End: end})
 		}
 	}
 }
