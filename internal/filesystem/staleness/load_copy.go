@@ -107,7 +107,7 @@ func (reader Reader) RecordCopyRead(offset, length int64) {
 	})
 }
 
-// RecordCopyBack runs when the client copies the handle's file to target. If that file is the copy of target that
+// RecordCopyBack runs when the client copies the reader's file to target. If that file is the copy of target that
 // the client has loaded, the version of target counts as loaded.
 func (reader Reader) RecordCopyBack(target Reader) {
 	target.File.UpdateRecords(func(t *Transaction) error {
