@@ -46,6 +46,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [History and restore](history-and-restore.md)
 - [Retention that does not guess](retention.md)
 - [Raising the format in a mixed fleet](format-upgrade.md)
+- [A key for each gateway, and format version 6](gateway-keys.md)
 - [Import](import.md)
 - [Migration from a file server](migration.md)
 - [Damage, repair and copies of the bucket](damage.md)

@@ -95,7 +95,11 @@ member's file, and restarts the gateway in place, which disconnects its clients 
 			if err := config.AddPair(configuration.Path, first, outputPath, second); err != nil {
 				return err
 			}
-			return enablePair(command, outputPath, first)
+			keyPath, err := copyKeyForMember(configuration, outputPath)
+			if err != nil {
+				return fmt.Errorf("both configuration files are written, but not the second member's key: %w", err)
+			}
+			return enablePair(command, outputPath, keyPath, first)
 		},
 	}
 	flags := command.Flags()
@@ -143,7 +147,7 @@ func planPair(ownAddress, newAddress, floatingAddress string) (first, second con
 	return first, second, err
 }
 
-func enablePair(command *cobra.Command, outputPath string, pair config.Pair) error {
+func enablePair(command *cobra.Command, outputPath, keyPath string, pair config.Pair) error {
 	result, err := callGateway(command, api.EnablePair, api.Empty{})
 	if errors.Is(err, api.ErrUnreachable) {
 		result.Message = "The gateway does not answer. It becomes the first member of the pair at its next start."
@@ -157,6 +161,9 @@ func enablePair(command *cobra.Command, outputPath string, pair config.Pair) err
 		peerHost, _ := splitPairAddress(pair.Peer)
 		output.printLine("%s", result.Message)
 		output.printLine("Move %s, which holds secrets, to %s. There, run:", outputPath, peerHost)
+		if keyPath != "" {
+			output.printLine("  install -m 640 -g sitefs KEY /etc/sitefs/sitefs.key   # KEY is %s, which you move too", keyPath)
+		}
 		output.printLine("  install -m 640 -g sitefs FILE /etc/sitefs/sitefs.toml && systemctl enable --now sitefs-gateway")
 		if pair.FloatingAddress != "" {
 			output.printLine("The floating address needs the drop-in floating-address.conf on both machines; see docs/pairs.md.")

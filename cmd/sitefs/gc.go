@@ -53,7 +53,7 @@ as possibly overwritten for as long as its file exists. --release deletes such v
 		return "gc", err
 	}
 	return newBucketCommand(command, getTaskName, func(c *bucketCommand, workspace *gateway.Workspace, _ []string) error {
-		collection, run, err := workspace.NewCollector(options)
+		collection, run, err := workspace.NewCollector(command.Context(), options)
 		if err != nil {
 			return err
 		}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
@@ -62,9 +61,10 @@ func newJoinCommand() *cobra.Command {
 		Use:     "join",
 		Short:   "Configure a further site of an existing volume",
 		Long:    "Check the bucket and its volume, and write the configuration file from another site's file and the flags.",
-		Example: "  sitefs join --site paris --from london.toml",
+		Example: "  sitefs join --site paris --from london.toml --key paris.key",
 	})
 	command.Flags().String("from", "", "another site's configuration `file`")
+	command.Flags().String("key", "", "`file` from \"sitefs enroll --site\", which sequencers and relays require")
 	_ = command.MarkFlagRequired("site") // The flag exists.
 	return command
 }
@@ -84,12 +84,17 @@ func newSetupCommand(openVolume func(*cobra.Command, *config.Config) (feed.Volum
 	flags.String("state-directory", "", "`directory` of the journal, cache and index (default /var/lib/sitefs)")
 	flags.String("listen", "", "SMB `address` (default :445)")
 	flags.String("admin-listen", "", "`address` of the dashboard (default 127.0.0.1:7480)")
+	addAdministratorKeyFlag(command)
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		var volume feed.Volume
+		var hasServers bool
 		check := func(configuration *config.Config) (err error) {
-			volume, err = openVolume(command, configuration)
-			return err
+			if volume, err = openVolume(command, configuration); err != nil {
+				return err
+			}
+			hasServers = configuration.Feed.HasServers()
+			return setUpKeys(command, configuration)
 		}
 		if err := setUpSite(command, check); err != nil {
 			return err
@@ -98,7 +103,12 @@ func newSetupCommand(openVolume func(*cobra.Command, *config.Config) (feed.Volum
 		return printResult(command, map[string]string{"volume_id": fmt.Sprintf("%016x", volume.ID), "config": path}, func(output *textOutput) {
 			output.printLine("Volume %016x is ready, and %s configures this site.", volume.ID, path)
 			output.printLine("Start the gateway:  systemctl enable --now sitefs-gateway")
-			output.printLine("Add an office:      sitefs join --site NAME --from COPY-OF-THAT-FILE")
+			if !hasServers {
+				output.printLine("Add an office:      sitefs join --site NAME --from COPY-OF-THAT-FILE")
+				return
+			}
+			output.printLine("Add an office:      sitefs enroll --site NAME")
+			output.printLine("Then, there:        sitefs join --site NAME --from COPY-OF-THAT-FILE --key NAME.key")
 		})
 	}
 	return command
@@ -147,9 +157,6 @@ func collectSettings(command *cobra.Command) (settings config.Settings, err erro
 			settings.Set(key, flag.Value.String())
 		}
 	})
-	if command.Name() == "init" && command.Flag("sequencer").Changed {
-		settings.Set("feed.secret", rand.Text()+rand.Text())
-	}
 	if user := command.Flag("user"); user.Changed && err == nil {
 		var hash string
 		hash, err = readPasswordHash(command)

@@ -51,6 +51,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newInitCommand(),
 		newJoinCommand(),
+		newEnrollCommand(),
 		newDoctorCommand(),
 		newGatewayCommand(), newHoldSocketsCommand(),
 		newSequencerCommand(), newRelayCommand(),

@@ -3,6 +3,6 @@
 - **Found by:** A model, from the journal.
 - **Symptom:** The certificate that any client gets confirms a correct guess.
 - **Cause:** Its key derives from the secret alone. `init` generates 260 random bits, so only a secret that someone has chosen is at risk.
-- **Fix:** None; **open**. A password-authenticated key exchange is a new protocol, beside which df049876 could not run. A check of a secret's randomness cannot be exact, and would stop gateways at their upgrade.
-- **Test:** `feed/secret_can_be_guessed_offline.py`, an expected failure.
+- **Fix:** From format version 6 the secret admits nobody, and a sequencer no longer presents its certificate. See [the keys](../gateway-keys.md).
+- **Test:** `feed/secret_can_be_guessed_offline.py`.
 - **Attempt, half built and not kept:** the sequencer presented a certificate with a random key, so that the client would prove the secret first. The client's present check then refused it with `the peer's feed secret differs`, in `TestMessagesArriveWhole`. A sequencer must therefore offer the derived key to anyone who claims to be df049876. The client's half was not built.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/config"
 	"sitefs/internal/server/smb/smbtest"
 	"sitefs/testbed/cluster"
 )
@@ -62,6 +63,9 @@ func TestTwoGatewaysWithOneNameAreDetected(t *testing.T) {
 	configuration, err := os.ReadFile(configFile)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(configFile, bytes.Replace(configuration, []byte("site = 'site03'"), []byte("site = 'site01'"), 1), 0o600))
+	key, err := os.ReadFile(config.GetGatewayKeyPath(f.Description().Sites[0].ConfigFile))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(config.GetGatewayKeyPath(configFile), key, 0o600))
 	f.Apply(cluster.EmptyDisk, "site03")
 	for _, siteIndex := range []int{0, 2} {
 		f.waitUntil("the failed check", func() bool {

@@ -112,6 +112,8 @@ func TestFleetUpgradesOneOfficeAtATime(t *testing.T) {
 		warnings := query[api.Status](f, 1, "status").Warnings
 		return len(warnings) == 1 && strings.Count(warnings[0], "disk") == 1
 	})
+	restart("sequencer1")
+	restart("sequencer2")
 	f.requireExit(0, 1, "retire", "site03", "--force")
 	f.waitUntil("format version 6", func() bool {
 		output, _, _ := f.runCommand(0, "doctor")

@@ -38,6 +38,8 @@ type Options struct {
 	HostIndex int
 	// Secret, if set, decides the passwords and keys of a new Directory.
 	Secret string
+	// OmitsKeys leaves the enrollment of gateways, sequencers and relays to the caller, as in an upgrade.
+	OmitsKeys bool
 	// PrepareVolume, if set, is called on one host after sitefs init and before any other node uses the volume.
 	PrepareVolume func(context.Context, StoreAccess) error
 	// HasPairs gives every site two gateways. An existing Directory keeps its own setting.
@@ -225,8 +227,11 @@ func startNodes(ctx context.Context, nodes []*node) error {
 }
 
 func (c *Cluster) initializeVolume(ctx context.Context) error {
-	directory := filepath.Join(c.options.Directory, "init")
+	directory := filepath.Join(c.options.Directory, initDirectoryName)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if err := os.WriteFile(c.AdministratorKeyPath(), c.getAdministrator().Encode(), 0o600); err != nil {
 		return err
 	}
 	config := c.buildGatewayConfig(FormatSiteName(0), c.GetServingGateway(0), filepath.Join(directory, dataDirectoryName), c.storeEndpoints, nil)

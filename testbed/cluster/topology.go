@@ -212,6 +212,9 @@ func (c *Cluster) addServer(role string, group *[]*node) error {
 			return err
 		}
 	}
+	if err := c.writeKey(n, ""); err != nil {
+		return err
+	}
 	return writeConfigFile(n.getPath(configFileName), c.buildSequencerConfig(n.address, storeAddresses), c.options.SequencerConfig)
 }
 
@@ -284,6 +287,9 @@ func (c *Cluster) addGateway(siteName, name string, siteLink link.Carrier, extra
 		mergeTables(config, table{"feed": table{"relays": addresses}})
 	}
 	mergeTables(config, extraConfig)
+	if err := c.writeKey(n, siteName); err != nil {
+		return Gateway{}, err
+	}
 	return gateway, writeConfigFile(gateway.ConfigFile, config, c.options.GatewayConfig)
 }
 

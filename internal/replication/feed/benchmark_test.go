@@ -14,6 +14,7 @@ import (
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/feed"
 	"sitefs/internal/replication/relay"
+	"sitefs/internal/replication/transport"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/objectstore/memstore"
 	"sitefs/internal/storage/record"
@@ -54,7 +55,7 @@ func BenchmarkSequencerSaturation(b *testing.B) {
 }
 
 func startClients(b *testing.B, count int) (clients []*feed.Client) {
-	const secret = "0123456789abcdef"
+	secret, _ := transport.NewSecret("0123456789abcdef") // It is long enough.
 	var tasks sync.WaitGroup
 	b.Cleanup(tasks.Wait)
 	ctx, store := b.Context(), sinkStore{memstore.New(time.Now)}
@@ -64,10 +65,10 @@ func startClients(b *testing.B, count int) (clients []*feed.Client) {
 	}
 	sequencer := feed.NewSequencer(feed.SequencerConfig{Runtime: platform.System{}, Store: store})
 	tasks.Go(func() { _ = sequencer.Run(ctx) })
-	server := relay.NewServer(relay.ServerConfig{Secret: secret, Sequencer: sequencer, Logger: slog.New(slog.DiscardHandler)})
+	server := relay.NewServer(relay.ServerConfig{Authenticator: secret, Sequencer: sequencer, Logger: slog.New(slog.DiscardHandler)})
 	tasks.Go(func() { _ = server.Serve(ctx, listener) })
 	for range count {
-		sessions, err := relay.NewClient(relay.ClientConfig{Sequencers: []string{listener.Addr().String()}, Secret: secret})
+		sessions, err := relay.NewClient(relay.ClientConfig{Sequencers: []string{listener.Addr().String()}, Authenticator: secret})
 		if err != nil {
 			b.Fatal(err)
 		}

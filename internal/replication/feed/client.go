@@ -62,6 +62,8 @@ type ClientConfig struct {
 	OnMissingPacks func(packIDs [][]byte)
 	// IsPutHeld, if set, delays each attempt of the put with a header for as long as it returns true. It must not block.
 	IsPutHeld func(*record.EntryHeader) bool
+	// SessionSite, if set, replaces Site in the sessions with sequencers. A command uses the key of its gateway.
+	SessionSite string
 	// AreChangesHeld, if set, delays each attempt of every put, and WaitWhileHeld, for as long as it returns true. It must not block.
 	AreChangesHeld func() bool
 	// Recovery may be nil.

@@ -44,7 +44,10 @@ type peer struct {
 
 // Serve handles one connection of a gateway until it fails or ctx ends, and closes it. Commits that
 // it has started continue under ctx.
-func (s *Sequencer) Serve(ctx context.Context, conn Conn) error {
+func (s *Sequencer) Serve(ctx context.Context, conn Conn) error { return s.ServeSite(ctx, conn, "") }
+
+// ServeSite is Serve for a client that may act only for authenticatedSite, unless that is empty.
+func (s *Sequencer) ServeSite(ctx context.Context, conn Conn, authenticatedSite string) error {
 	connCtx, cancel := s.runtime.WithCancel(ctx)
 	defer cancel()
 	closeOnCancel(connCtx, s.runtime, conn)
@@ -52,7 +55,7 @@ func (s *Sequencer) Serve(ctx context.Context, conn Conn) error {
 	if err := gateway.receive(hello); err != nil {
 		return err
 	}
-	p, err := s.attachStream(hello, gateway)
+	p, err := s.attachStream(hello, gateway, authenticatedSite)
 	if err != nil {
 		if hello.Stream == controlStream {
 			_ = gateway.send(ctx, &feedpb.Response{Refusal: err.Error()})
@@ -77,8 +80,10 @@ func (s *Sequencer) Serve(ctx context.Context, conn Conn) error {
 	return err
 }
 
-func (s *Sequencer) attachStream(hello *feedpb.Hello, gateway *stream) (*peer, error) {
+func (s *Sequencer) attachStream(hello *feedpb.Hello, gateway *stream, authenticatedSite string) (*peer, error) {
 	switch {
+	case authenticatedSite != "" && hello.Site != authenticatedSite:
+		return nil, fmt.Errorf("site is %q, expected %q, the site of the client's key", hello.Site, authenticatedSite)
 	case hello.ProtocolVersion != protocolVersion:
 		return nil, fmt.Errorf("protocol version is %d, expected %d", hello.ProtocolVersion, protocolVersion)
 	case hello.VolumeId != 0 && s.volumeID != 0 && hello.VolumeId != s.volumeID:
@@ -88,7 +93,7 @@ func (s *Sequencer) attachStream(hello *feedpb.Hello, gateway *stream) (*peer, e
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	index := slices.IndexFunc(s.peers, func(p *peer) bool { return p.sessionID == hello.SessionId })
+	index := slices.IndexFunc(s.peers, func(p *peer) bool { return p.sessionID == hello.SessionId && p.site == hello.Site })
 	if index < 0 {
 		index, s.peers = len(s.peers), append(s.peers, &peer{
 			sessionID: hello.SessionId, site: hello.Site, wakeUp: platform.NewSignal(s.runtime), requestTime: s.runtime.Now(),

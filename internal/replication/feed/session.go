@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -117,7 +118,7 @@ func (c *Client) dialStreams(ctx context.Context, s *session) error {
 			closeOnCancel(ctx, c.runtime, conn)
 			s.streams[index] = &stream{conn}
 			return s.streams[index].send(dialCtx, &feedpb.Hello{
-				ProtocolVersion: protocolVersion, SessionId: sessionID, Stream: uint32(index), Site: c.config.Site, VolumeId: c.config.VolumeID,
+				ProtocolVersion: protocolVersion, SessionId: sessionID, Stream: uint32(index), Site: cmp.Or(c.config.SessionSite, c.config.Site), VolumeId: c.config.VolumeID,
 			})
 		})
 	}

@@ -81,6 +81,17 @@ func (f Fleet) ListAwaited(isReady func(*record.Acknowledgement) bool) (awaited 
 	return awaited
 }
 
+// ListActiveSites returns the sorted names of the sites that have a disk and are not retired.
+func (f Fleet) ListActiveSites() (sites []string) {
+	for _, disk := range f.Disks {
+		if !slices.ContainsFunc(f.Statuses, func(status *record.SiteStatus) bool { return status.Site == disk.Site && status.IsRetired }) {
+			sites = append(sites, disk.Site)
+		}
+	}
+	slices.Sort(sites)
+	return slices.Compact(sites)
+}
+
 // ListOutdated describes the gateways that keep the volume below namespace.FormatVersion.
 func (f Fleet) ListOutdated() []string {
 	return f.ListAwaited(func(acknowledgement *record.Acknowledgement) bool {

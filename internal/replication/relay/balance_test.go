@@ -154,7 +154,7 @@ func startLimitedRelays(t testing.TB, bucket objectstore.Store, relayCount int, 
 
 // runClientOfFirstRelay returns the bucket as a running client sees it whose hash has selected addresses[0].
 func runClientOfFirstRelay(t testing.TB, bucket objectstore.Store, addresses []string) (objectstore.Store, *objectstore.Counter) {
-	config := ClientConfig{Relays: addresses, Secret: testSecret, VolumeID: testVolumeID, Logger: slog.New(slog.DiscardHandler)}
+	config := ClientConfig{Relays: addresses, Authenticator: testSecret, VolumeID: testVolumeID, Logger: slog.New(slog.DiscardHandler)}
 	var client *Client
 	for client == nil || client.routes[0].Address() != addresses[0] {
 		var err error

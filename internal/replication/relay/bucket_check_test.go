@@ -16,7 +16,7 @@ func TestOnlyAServerOfTheSameBucketIsUsed(t *testing.T) {
 	_, address := startRelay(t, original, testVolumeID)
 	for bucket, expected := range map[*memstore.Store]error{original: nil, copied: ErrOtherBucket} {
 		client, err := NewClient(ClientConfig{
-			Sequencers: []string{address}, Secret: testSecret, VolumeID: testVolumeID, Bucket: bucket, Prefix: testPrefix, Logger: slog.New(slog.DiscardHandler),
+			Sequencers: []string{address}, Authenticator: testSecret, VolumeID: testVolumeID, Bucket: bucket, Prefix: testPrefix, Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(t, err)
 		for range 2 {

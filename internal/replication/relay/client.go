@@ -24,7 +24,7 @@ import (
 type ClientConfig struct {
 	// Sequencers and Relays are host:port addresses. Content goes through a sequencer only if no relay works.
 	Sequencers, Relays []string
-	Secret             string
+	Authenticator      transport.Authenticator
 	// Site decides which relay is preferred.
 	Site     string
 	VolumeID uint64
@@ -70,7 +70,7 @@ type route struct {
 func NewClient(config ClientConfig) (*Client, error) {
 	c := &Client{config: config}
 	for index, address := range slices.Concat(config.Relays, config.Sequencers) {
-		client, err := transport.NewClient(address, config.Secret, config.Limits)
+		client, err := transport.NewClient(address, config.Authenticator, config.Limits)
 		if err != nil {
 			return nil, err
 		}

@@ -30,7 +30,7 @@ func TestRelayChecksContentInItsBucket(t *testing.T) {
 	adopted := &record.Content{Size: size, Location: &record.Location{Key: "plan.dwg", VersionId: put("plan.dwg", data), IsAdopted: true}}
 
 	_, address := startRelay(t, bucket, testVolumeID)
-	client, err := NewClient(ClientConfig{Relays: []string{address}, Secret: testSecret, VolumeID: testVolumeID, Logger: slog.New(slog.DiscardHandler)})
+	client, err := NewClient(ClientConfig{Relays: []string{address}, Authenticator: testSecret, VolumeID: testVolumeID, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	defer func() { assert.NoError(t, client.Close()) }()
 	require.False(t, client.CanCheckContent())

@@ -93,7 +93,7 @@ func (s *Server) findPeer(route *feedpb.Route) (*peer, error) {
 	defer s.mu.Unlock()
 	p := s.peers[route.Address]
 	if p == nil {
-		client, err := transport.NewClient(route.Address, s.Secret, bandwidth.Limits{})
+		client, err := transport.NewClient(route.Address, s.Authenticator, bandwidth.Limits{})
 		if err != nil {
 			return nil, err
 		}

@@ -14,13 +14,15 @@ import (
 
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/relay/relaypb"
+	"sitefs/internal/replication/transport"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/objectstore/memstore"
 	"sitefs/testbed/link"
 )
 
+var testSecret, _ = transport.NewSecret("0123456789abcdef") // It is long enough.
+
 const (
-	testSecret   = "0123456789abcdef"
 	testPrefix   = ".sitefs/"
 	testPackKey  = testPrefix + "packs/01"
 	testVolumeID = 7
@@ -31,7 +33,7 @@ var ifAbsent = objectstore.Condition{IfAbsent: true}
 func startRelay(t testing.TB, bucket objectstore.Store, volumeID uint64) (server *Server, address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server = NewServer(ServerConfig{Secret: testSecret, Bucket: bucket, Prefix: testPrefix, VolumeID: volumeID, Logger: slog.New(slog.DiscardHandler)})
+	server = NewServer(ServerConfig{Authenticator: testSecret, Bucket: bucket, Prefix: testPrefix, VolumeID: volumeID, Logger: slog.New(slog.DiscardHandler)})
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() { assert.ErrorIs(t, server.Serve(t.Context(), listener), context.Canceled) })
@@ -40,7 +42,7 @@ func startRelay(t testing.TB, bucket objectstore.Store, volumeID uint64) (server
 
 // connectClient returns the bucket as a gateway sees it, and the counter of its direct requests.
 func connectClient(t *testing.T, bucket objectstore.Store, config ClientConfig) (objectstore.Store, *objectstore.Counter) {
-	config.Secret, config.VolumeID, config.Logger = testSecret, testVolumeID, slog.New(slog.DiscardHandler)
+	config.Authenticator, config.VolumeID, config.Logger = testSecret, testVolumeID, slog.New(slog.DiscardHandler)
 	client, err := NewClient(config)
 	require.NoError(t, err)
 	return connectRoutes(t, client, bucket)
@@ -165,7 +167,7 @@ func TestRelayWaitsForASlowStore(t *testing.T) {
 func TestSitesSpreadOverTheRelays(t *testing.T) {
 	siteCounts := map[string]int{}
 	for index := range 16 {
-		client, err := NewClient(ClientConfig{Site: fmt.Sprint("site", index), Relays: []string{"a.test:1", "b.test:1"}, Sequencers: []string{"c.test:1"}, Secret: testSecret})
+		client, err := NewClient(ClientConfig{Site: fmt.Sprint("site", index), Relays: []string{"a.test:1", "b.test:1"}, Sequencers: []string{"c.test:1"}, Authenticator: testSecret})
 		require.NoError(t, err)
 		siteCounts[client.routes[0].Address()]++
 	}

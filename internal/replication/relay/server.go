@@ -44,7 +44,7 @@ const (
 
 // ServerConfig configures a Server.
 type ServerConfig struct {
-	Secret string
+	Authenticator transport.Authenticator
 	// Bucket is the whole bucket, and Prefix the part of it that holds the volume VolumeID.
 	Bucket   objectstore.Store
 	Prefix   string
@@ -96,7 +96,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() { _ = s.monitor.Run(ctx) }()
-	return transport.Serve(ctx, listener, s.Secret, s.handleStream, s.Logger)
+	return transport.Serve(ctx, listener, s.Authenticator, s.handleStream, s.Logger)
 }
 
 func (s *Server) handleStream(ctx context.Context, stream *transport.Stream) error {
@@ -109,10 +109,10 @@ func (s *Server) handleStream(ctx context.Context, stream *transport.Stream) err
 		return s.handleSubscription(stream)
 	case stream.Service() == serviceBroadcast:
 		return s.handleBroadcasts(stream)
-	case stream.Service() == servicePeer:
+	case stream.Service() == servicePeer && stream.Peer().IsServer:
 		return s.handlePeerRequest(stream)
 	case stream.Service() == serviceFeed && s.Sequencer != nil:
-		return s.Sequencer.Serve(ctx, stream)
+		return s.Sequencer.ServeSite(ctx, stream, stream.Peer().Site)
 	}
 	return fmt.Errorf("service %d is not offered", stream.Service())
 }

@@ -41,9 +41,9 @@ type Client struct {
 	// IsLocal, if set before Connect, selects TCP without a proxy, which is cheaper within a data center.
 	IsLocal bool
 
-	address string
-	config  *tls.Config
-	limits  bandwidth.Limits
+	address, host string
+	authenticator Authenticator
+	limits        bandwidth.Limits
 	// connecting is held while a session is being established.
 	connecting chan struct{}
 	session    atomic.Pointer[Session]
@@ -57,17 +57,12 @@ type dialState struct {
 
 // NewClient returns a client of the server at address (host:port), whose traffic counts against limits.
 // It does not connect.
-func NewClient(address, secret string, limits bandwidth.Limits) (*Client, error) {
+func NewClient(address string, authenticator Authenticator, limits bandwidth.Limits) (*Client, error) {
 	host, _, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, fmt.Errorf("address is %q, expected host:port: %w", address, err)
 	}
-	config, err := newTLSConfig(secret)
-	if err != nil {
-		return nil, err
-	}
-	config.ServerName = host
-	return &Client{address: address, config: config, limits: limits, connecting: make(chan struct{}, 1)}, nil
+	return &Client{address: address, host: host, authenticator: authenticator, limits: limits, connecting: make(chan struct{}, 1)}, nil
 }
 
 // Address returns the server's address.
@@ -101,7 +96,7 @@ func (c *Client) Connect(ctx context.Context) (*Session, error) {
 		return nil, errors.Join(err, conn.NetConn().Close())
 	}
 	s := newSession(keys, c.limits)
-	s.client = c
+	s.client, s.handshake = c, conn.ConnectionState()
 	s.dialState.maxCount = maxConnectionCount
 	s.pool.isProxied = !c.IsLocal && network.IsProxied(c.address)
 	if !c.IsLocal && !s.pool.isProxied {
@@ -111,6 +106,7 @@ func (c *Client) Connect(ctx context.Context) (*Session, error) {
 		s.udp.peer = net.UDPAddrFromAddrPort(conn.RemoteAddr().(*net.TCPAddr).AddrPort())
 	}
 	s.start(conn, handshakeDuration)
+	go s.watchPeer(context.WithoutCancel(ctx), c.authenticator)
 	c.session.Store(s)
 	return s, nil
 }
@@ -126,6 +122,10 @@ func (c *Client) Close() error {
 func (c *Client) dial(ctx context.Context, sessionID uint64) (conn *tls.Conn, handshakeDuration time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	config, err := newClientTLSConfig(ctx, c.authenticator, c.host)
+	if err != nil {
+		return nil, 0, err
+	}
 	var socket net.Conn
 	if c.IsLocal {
 		socket, err = new(net.Dialer).DialContext(ctx, "tcp", c.address)
@@ -135,7 +135,7 @@ func (c *Client) dial(ctx context.Context, sessionID uint64) (conn *tls.Conn, ha
 	if err != nil {
 		return nil, 0, err
 	}
-	conn = tls.Client(socket, c.config)
+	conn = tls.Client(socket, config)
 	if handshakeDuration, err = performHandshake(ctx, conn); err == nil {
 		message := hello{SessionID: sessionID}
 		if c.limits.Download != nil {
@@ -147,17 +147,6 @@ func (c *Client) dial(ctx context.Context, sessionID uint64) (conn *tls.Conn, ha
 		_ = socket.Close()
 	}
 	return conn, handshakeDuration, err
-}
-
-func performHandshake(ctx context.Context, conn *tls.Conn) (time.Duration, error) {
-	startTime := time.Now()
-	if err := conn.HandshakeContext(ctx); err != nil {
-		return 0, fmt.Errorf("TLS handshake: %w", err)
-	}
-	if conn.ConnectionState().NegotiatedProtocol != protocolName {
-		return 0, ErrOlderRelease
-	}
-	return time.Since(startTime), nil
 }
 
 // repairPaths replaces the silent connections and the silent socket of s, whose mu the caller holds.

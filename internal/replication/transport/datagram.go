@@ -29,7 +29,7 @@ type sessionKeys struct {
 func exportKeys(conn *tls.Conn, isClient bool) (sessionKeys, error) {
 	const keyBytes = chacha20poly1305.KeySize
 	state := conn.ConnectionState()
-	material, err := state.ExportKeyingMaterial("EXPORTER-"+protocolName, nil, 2*keyBytes+8)
+	material, err := state.ExportKeyingMaterial("EXPORTER-sitefs/2", nil, 2*keyBytes+8)
 	if err != nil {
 		return sessionKeys{}, err
 	}

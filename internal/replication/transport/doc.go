@@ -5,6 +5,5 @@
 // shards, so that a lost packet costs no round trip. While UDP does not work, it spreads the shards over
 // a pool of TLS connections. Shards on a path or connection that falls silent are sent again on another.
 //
-// Both ends authenticate with one key pair that is derived from a shared secret, so there are no
-// certificates to issue or renew. docs/format.md has the wire format.
+// An Authenticator decides whom each end admits. docs/transport.md has the wire format.
 package transport

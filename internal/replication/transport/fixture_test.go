@@ -15,12 +15,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/platform/bandwidth"
-	"sitefs/testbed/cluster"
 	"sitefs/testbed/link"
+	"sitefs/testbed/ports"
 )
 
+var testSecret = newTestSecret("0123456789abcdef")
+
+func newTestSecret(text string) *Secret {
+	secret, err := NewSecret(text)
+	if err != nil {
+		panic(err)
+	}
+	return secret
+}
+
 const (
-	testSecret  = "0123456789abcdef"
 	testTimeout = 30 * time.Second
 )
 
@@ -37,9 +46,9 @@ func echoMessages(ctx context.Context, stream *Stream) error {
 }
 
 func reserveAddress(t testing.TB) string {
-	var ports cluster.PortAllocator
-	t.Cleanup(ports.Close)
-	address, err := ports.ReserveAddress("")
+	var allocator ports.Allocator
+	t.Cleanup(allocator.Close)
+	address, err := allocator.ReserveAddress("")
 	require.NoError(t, err)
 	return address
 }

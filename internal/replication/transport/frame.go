@@ -7,9 +7,6 @@ import (
 	"time"
 )
 
-// protocolName is the ALPN name of this version of the wire format.
-const protocolName = "sitefs/2"
-
 // MaxMessageBytes bounds one message.
 const MaxMessageBytes = 16 << 20
 

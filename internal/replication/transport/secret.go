@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/pbkdf2"
 	"crypto/rand"
@@ -22,12 +23,14 @@ const (
 // ErrWrongSecret means that the peer has a different secret.
 var ErrWrongSecret = errors.New("the peer's feed secret differs from this process's")
 
-// ErrOlderRelease means that the peer does not speak this version of the protocol.
-var ErrOlderRelease = errors.New("the peer runs an older release, which does not speak " + protocolName)
+// Secret is an Authenticator for the holders of one shared secret, which it cannot tell apart.
+type Secret struct {
+	publicKey   ed25519.PublicKey
+	certificate tls.Certificate
+}
 
-// newTLSConfig returns a configuration for either side that accepts only a peer holding the private
-// key derived from secret. Certificate names and dates play no part, so clocks do not matter.
-func newTLSConfig(secret string) (*tls.Config, error) {
+// NewSecret derives the key pair of both ends from secret.
+func NewSecret(secret string) (*Secret, error) {
 	if len(secret) < MinSecretBytes {
 		return nil, fmt.Errorf("feed secret has %d bytes, expected at least %d; generate one with `openssl rand -hex 32`", len(secret), MinSecretBytes)
 	}
@@ -41,30 +44,34 @@ func newTLSConfig(secret string) (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the feed certificate: %w", err)
 	}
-	return &tls.Config{
-		NextProtos:   []string{protocolName},
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
-		ClientAuth:   tls.RequireAnyClientCert,
-		// VerifyConnection replaces chain verification. TLS still checks possession of the key.
-		InsecureSkipVerify:          true,
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 || !publicKey.Equal(state.PeerCertificates[0].PublicKey) {
-				return ErrWrongSecret
-			}
-			return nil
-		},
-	}, nil
+	return &Secret{publicKey, tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: privateKey}}, nil
+}
+
+// SelectProtocol implements Authenticator.
+func (s *Secret) SelectProtocol(context.Context) (string, error) { return SecretProtocol, nil }
+
+// GetCertificate implements Authenticator.
+func (s *Secret) GetCertificate(protocol string) (tls.Certificate, error) {
+	if protocol != SecretProtocol {
+		return tls.Certificate{}, fmt.Errorf("protocol is %q, expected %q", protocol, SecretProtocol)
+	}
+	return s.certificate, nil
+}
+
+// IdentifyPeer implements Authenticator. Each holder of the secret may act as a server.
+func (s *Secret) IdentifyPeer(_ string, certificate *x509.Certificate) (Peer, error) {
+	if !s.publicKey.Equal(certificate.PublicKey) {
+		return Peer{}, ErrWrongSecret
+	}
+	return Peer{IsServer: true}, nil
 }
 
 // NewPeerTLSConfig returns a configuration for either side of another protocol between the holders of secret.
 // purpose keeps its key apart from that of the feed, even if the secrets are equal.
 func NewPeerTLSConfig(purpose, secret, protocol string) (*tls.Config, error) {
-	config, err := newTLSConfig(purpose + "\x00" + secret)
-	if err == nil {
-		config.NextProtos = []string{protocol}
+	authenticator, err := NewSecret(purpose + "\x00" + secret)
+	if err != nil {
+		return nil, err
 	}
-	return config, err
+	return newTLSConfig(protocol, authenticator.certificate, func(state tls.ConnectionState) error { return verifyServer(authenticator, state) }), nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -22,11 +23,12 @@ const (
 )
 
 type server struct {
-	ctx      context.Context
-	config   *tls.Config
-	handle   func(context.Context, *Stream) error
-	logger   *slog.Logger
-	handlers sync.WaitGroup
+	ctx           context.Context
+	config        *tls.Config
+	authenticator Authenticator
+	handle        func(context.Context, *Stream) error
+	logger        *slog.Logger
+	handlers      sync.WaitGroup
 
 	mu       sync.RWMutex
 	sessions map[uint64]*Session
@@ -35,17 +37,16 @@ type server struct {
 	sockets map[netip.AddrPort]*socket
 }
 
-// Serve calls handle for each stream of the clients that know secret, and closes the stream afterwards.
+// Serve calls handle for each stream of the clients that authenticator admits, and closes the stream afterwards.
 // It also uses the UDP port of listener. It closes listener and returns once ctx has ended and every
 // handler has returned.
-func Serve(ctx context.Context, listener net.Listener, secret string, handle func(context.Context, *Stream) error, logger *slog.Logger) error {
+func Serve(ctx context.Context, listener net.Listener, authenticator Authenticator, handle func(context.Context, *Stream) error, logger *slog.Logger) error {
 	defer listener.Close()
-	config, err := newTLSConfig(secret)
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancel(ctx)
-	v := &server{ctx: ctx, config: config, handle: handle, logger: logger, sessions: map[uint64]*Session{}, sockets: map[netip.AddrPort]*socket{}}
+	v := &server{
+		ctx: ctx, config: newServerTLSConfig(authenticator), authenticator: authenticator, handle: handle, logger: logger,
+		sessions: map[uint64]*Session{}, sockets: map[netip.AddrPort]*socket{},
+	}
 	defer func() {
 		cancel()
 		v.handlers.Wait()
@@ -71,7 +72,7 @@ func Serve(ctx context.Context, listener net.Listener, secret string, handle fun
 			if err != nil {
 				_ = socket.Close()
 			}
-			if errors.Is(err, ErrWrongSecret) || errors.Is(err, ErrOlderRelease) {
+			if errors.Is(err, ErrRefused) {
 				logger.Warn("refused a connection", "address", socket.RemoteAddr().String(), "error", err)
 			}
 		})
@@ -99,6 +100,9 @@ func (v *server) acceptConnection(socket net.Conn) error {
 	if s == nil {
 		return errors.New("the session to join has ended")
 	}
+	if !conn.ConnectionState().PeerCertificates[0].Equal(s.handshake.PeerCertificates[0]) {
+		return fmt.Errorf("%w: the session to join has another client", ErrRefused)
+	}
 	s.addConnection(conn)
 	return nil
 }
@@ -114,8 +118,12 @@ func (v *server) startSession(conn *tls.Conn, message hello, handshakeDuration t
 	if err != nil {
 		return err
 	}
+	peer, err := identifyPeer(v.authenticator, conn.ConnectionState())
+	if err != nil {
+		return err
+	}
 	s := newSession(keys, bandwidth.NewLimits(max(message.DownloadBytesPerSecond, 0), 0))
-	s.localAddress = conn.LocalAddr().String()
+	s.localAddress, s.handshake, s.peer = conn.LocalAddr().String(), conn.ConnectionState(), peer
 	s.accept = func(stream *Stream) {
 		v.handlers.Go(func() {
 			defer stream.Close()
@@ -135,10 +143,9 @@ func (v *server) startSession(conn *tls.Conn, message hello, handshakeDuration t
 	v.sessions[keys.sessionID] = s
 	s.start(conn, handshakeDuration)
 	v.handlers.Go(func() {
-		select {
-		case <-s.ctx.Done():
-		case <-v.ctx.Done():
-			s.closeWithError(v.ctx.Err())
+		s.watchPeer(v.ctx, v.authenticator)
+		if err := context.Cause(s.ctx); errors.Is(err, ErrRefused) {
+			v.logger.Warn("closed a session", "address", conn.RemoteAddr().String(), "reason", err)
 		}
 		v.mu.Lock()
 		defer v.mu.Unlock()

@@ -37,9 +37,12 @@ type Session struct {
 	client       *Client
 	accept       func(*Stream)
 	localAddress string
-	ctx          context.Context
-	cancel       context.CancelCauseFunc
-	wakeUp       chan struct{}
+	// handshake is that of the first connection. Only a server has peer.
+	handshake tls.ConnectionState
+	peer      Peer
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	wakeUp    chan struct{}
 
 	mu           sync.Mutex
 	outbox       outbox

@@ -173,7 +173,7 @@ func TestControlStreamIgnoresExhaustedLimits(t *testing.T) {
 }
 
 func TestClientRefusesAServerWithAnotherSecret(t *testing.T) {
-	client, err := NewClient(startServer(t, echoMessages), testSecret+"x", bandwidth.Limits{})
+	client, err := NewClient(startServer(t, echoMessages), newTestSecret("another secret text"), bandwidth.Limits{})
 	require.NoError(t, err)
 	_, err = client.Connect(t.Context())
 	require.ErrorIs(t, err, ErrWrongSecret)
@@ -181,10 +181,7 @@ func TestClientRefusesAServerWithAnotherSecret(t *testing.T) {
 
 func TestServerAnswersOnlyClientsWithItsSecretAndProtocol(t *testing.T) {
 	address := startServer(t, echoMessages)
-	own, err := newTLSConfig(testSecret)
-	require.NoError(t, err)
-	other, err := newTLSConfig(testSecret + "x")
-	require.NoError(t, err)
+	own, other := newTLSConfig(SecretProtocol, testSecret.certificate, nil), newTLSConfig(SecretProtocol, newTestSecret("another secret text").certificate, nil)
 	for name, test := range map[string]struct {
 		certificates []tls.Certificate
 		protocols    []string
@@ -205,8 +202,8 @@ func TestServerAnswersOnlyClientsWithItsSecretAndProtocol(t *testing.T) {
 }
 
 func TestInvalidConfigurationIsRefused(t *testing.T) {
-	for address, secret := range map[string]string{"127.0.0.1:1": "short", "no-port": testSecret} {
-		_, err := NewClient(address, secret, bandwidth.Limits{})
-		assert.Error(t, err, "address %q with secret %q", address, secret)
-	}
+	_, err := NewSecret("short")
+	assert.Error(t, err)
+	_, err = NewClient("no-port", testSecret, bandwidth.Limits{})
+	assert.Error(t, err)
 }

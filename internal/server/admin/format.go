@@ -11,6 +11,16 @@ func (s *Service) listFormatWarnings() []string {
 	if len(outdated) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("The volume stays at format version %d until these gateways are upgraded or retired: %s.",
+	return []string{fmt.Sprintf("The volume stays at format version %d until these are upgraded or retired: %s.",
 		s.site.Index.FormatVersion(), strings.Join(outdated, "; "))}
+}
+
+// listKeyWarnings says why the gateway works through the bucket alone.
+func (s *Service) listKeyWarnings() []string {
+	if s.config.CheckKey != nil {
+		if err := s.config.CheckKey(); err != nil {
+			return []string{fmt.Sprintf("The gateway uses no sequencer or relay, because %v.", err)}
+		}
+	}
+	return nil
 }

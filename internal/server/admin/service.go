@@ -72,6 +72,8 @@ type Config struct {
 	EnablePair func() error
 	// CheckLifecycle returns an error that wraps objectstore.ErrUnsupportedStore if a lifecycle rule endangers the volume.
 	CheckLifecycle func(context.Context) error
+	// CheckKey, if set, returns why the sequencers and relays do not admit the gateway.
+	CheckKey func() error
 }
 
 // Service is the admin interface of one gateway.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/platform"
+	"sitefs/internal/replication/enrollment"
 	"sitefs/internal/replication/fleet"
 	"sitefs/internal/server/admin/api"
 	"sitefs/internal/server/admin/display"
@@ -39,7 +40,7 @@ func (s *Service) GetStatus(context.Context, api.Empty) (api.Status, error) {
 	throttleWarnings := listThrottleWarnings(s.config.SiteName, s.site.Uploader.Statistics().Throttle, time.Now())
 	return api.Status{
 		Site: s.config.SiteName, Checks: s.listChecks(), Sites: sites, Pair: s.getPairStatus(),
-		ConflictCount: int(s.conflictCount.Load()), Warnings: slices.Concat(s.centralModels.listWarnings(), s.listFormatWarnings(), throttleWarnings),
+		ConflictCount: int(s.conflictCount.Load()), Warnings: slices.Concat(s.centralModels.listWarnings(), s.listFormatWarnings(), s.listKeyWarnings(), throttleWarnings),
 		FormatVersion: s.site.Index.FormatVersion(), Link: api.NewLink(s.config.Relays.GetContentLink()),
 		Prefetch: api.Prefetch(s.site.Volume.GetPrefetchStatistics()),
 	}, err
@@ -105,7 +106,7 @@ func (s *Service) checkAbandonedJoin(ctx context.Context, request api.RetireRequ
 	return nil
 }
 
-// RetireSite tells all sites to stop waiting for another site, and bars its gateway until ReinstateSite.
+// RetireSite tells all sites to stop waiting for another site, revokes its keys, and bars its gateway until ReinstateSite.
 func (s *Service) RetireSite(ctx context.Context, request api.RetireRequest) (api.Result, error) {
 	statuses, err := s.site.Index.ListSites()
 	if err != nil {
@@ -132,7 +133,10 @@ func (s *Service) RetireSite(ctx context.Context, request api.RetireRequest) (ap
 		if err := cmp.Or(s.site.Drafts.ReportOrphans(ctx, status.Site), s.site.ReportLostChanges(ctx, status.Site)); err != nil {
 			return err
 		}
-		return fleet.SetRetired(ctx, platform.System{}, s.site.Store, status.Site, true)
+		if err := fleet.SetRetired(ctx, platform.System{}, s.site.Store, status.Site, true); err != nil {
+			return err
+		}
+		return enrollment.Revoke(ctx, s.site.Store, status.Site)
 	})
 	if err != nil {
 		return api.Result{}, err
@@ -144,7 +148,7 @@ func (s *Service) RetireSite(ctx context.Context, request api.RetireRequest) (ap
 	return s.recordAction("retire_site", "", "Site %s is retired.", status.Site)
 }
 
-// ReinstateSite undoes RetireSite, so that the site's gateway can start and store its saves.
+// ReinstateSite undoes RetireSite, so that the site's gateway can start and store its saves. Its keys stay revoked.
 func (s *Service) ReinstateSite(ctx context.Context, request api.SiteRequest) (api.Result, error) {
 	statuses, err := s.site.Index.ListSites()
 	if err != nil {
@@ -160,5 +164,5 @@ func (s *Service) ReinstateSite(ctx context.Context, request api.SiteRequest) (a
 	}); err != nil {
 		return api.Result{}, err
 	}
-	return s.recordAction("reinstate_site", "", "Site %s rejoins when its gateway starts.", request.Site)
+	return s.recordAction("reinstate_site", "", "Site %s rejoins when its gateway starts. To use sequencers and relays it needs a new key from `sitefs enroll`.", request.Site)
 }

@@ -77,18 +77,23 @@ func (s Settings) CreateFile(path string, check func(*Config) error) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
+	config.Path = path
 	if err := config.ValidateGateway(); err != nil {
 		return err
 	}
 	if err := check(config); err != nil {
 		return err
 	}
+	return writeSecretFile(path, data, true)
+}
+
+func writeSecretFile(path string, data []byte, isForService bool) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
 		return err
 	}
-	// The file holds secrets. Only the package's directory passes the service's group on to it.
+	// Only the package's directory passes the service's group on to it.
 	mode := fs.FileMode(0o600)
-	if info, err := os.Stat(filepath.Dir(path)); err == nil && info.Mode()&fs.ModeSetgid != 0 {
+	if info, err := os.Stat(filepath.Dir(path)); err == nil && isForService && info.Mode()&fs.ModeSetgid != 0 {
 		mode = 0o640
 	}
 	return renameio.WriteFile(path, data, mode, renameio.WithTempDir(filepath.Dir(path)), renameio.IgnoreUmask())

@@ -91,17 +91,30 @@ func (c *Config) validateCommon() error {
 func (c *Config) ValidateSequencer() error {
 	var v validator
 	v.requireAddress("sequencer.listen", c.Sequencer.Listen)
-	v.requireSecret("sequencer.secret, which defaults to feed.secret,", c.Sequencer.Secret)
+	if c.Sequencer.Secret != "" {
+		v.requireSecret("sequencer.secret, which defaults to feed.secret,", c.Sequencer.Secret)
+	}
 	if c.Admin.SequencerListen != "" {
 		c.Admin.validateListener(&v, "admin.sequencer_listen", c.Admin.SequencerListen)
 	}
 	return v.getError()
 }
 
+func (v *validator) requireSite(site string) {
+	v.require(sitePattern.MatchString(site), "site", site, "1 to 40 letters and digits, with spaces, dots, hyphens or underscores between them")
+}
+
+// ValidateSite checks the name of an office.
+func ValidateSite(site string) error {
+	var v validator
+	v.requireSite(site)
+	return v.getError()
+}
+
 // ValidateGateway checks the keys that only a gateway needs.
 func (c *Config) ValidateGateway() error {
 	var v validator
-	v.require(sitePattern.MatchString(c.Site), "site", c.Site, "1 to 40 letters and digits, with spaces, dots, hyphens or underscores between them")
+	v.requireSite(c.Site)
 	v.require(c.StateDirectory != "", "state_directory", c.StateDirectory, "a directory on a local disk")
 	for _, address := range c.Feed.Sequencers {
 		v.requireAddress("feed.sequencers", address)
@@ -109,7 +122,7 @@ func (c *Config) ValidateGateway() error {
 	for _, address := range c.Feed.Relays {
 		v.requireAddress("feed.relays", address)
 	}
-	if len(c.Feed.Sequencers)+len(c.Feed.Relays) > 0 {
+	if c.Feed.HasServers() && c.Feed.Secret != "" {
 		v.requireSecret("feed.secret", c.Feed.Secret)
 	}
 	v.requireMinimum("journal.max_size", c.Journal.MaxSize, humanize.MiByte)

@@ -23,6 +23,7 @@ func (g *gateway) getAdminConfig(release string) admin.Config {
 		BlockList: g.blockList, SharePaths: c.SMB.GetSharePaths(), Traffic: g.bucket.Limits().Traffic, StoreRequests: g.requests, Relays: g.relays,
 		WebhookURL: c.Admin.WebhookURL, MaxBacklogAge: time.Duration(c.Admin.MaxBacklogAge), HTTP: getHTTPConfig(c, c.Admin.Listen, g.logger), Logger: g.logger,
 		CheckLifecycle: func(ctx context.Context) error { return checkVersionRetention(ctx, g.bucket, c.Store.Prefix) },
+		CheckKey:       g.checkOwnKey,
 		EnablePair:     g.enablePair,
 		Presence:       g.presence,
 		LocalUsers:     c.SMB.ListLocalUsers(),

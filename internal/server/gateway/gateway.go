@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"sitefs/internal/platform"
+	"sitefs/internal/replication/enrollment"
 	"sitefs/internal/replication/feed"
 	"sitefs/internal/replication/pair"
 	"sitefs/internal/replication/presence"
@@ -55,6 +56,7 @@ type gateway struct {
 	spaceGuard    *kv.SpaceGuard
 	site          *site.Site
 	fileServer    *fileServer
+	authenticator *enrollment.Authenticator
 	relays        *relay.Client
 	presence      *presence.Tracker
 	presenceFeed  *feedChannel
@@ -72,6 +74,8 @@ type gateway struct {
 	mayBeRetired atomic.Bool
 	// hasSeenRetirement is set from a batch that retires the site, and wasStoreUnreachable from an outage, until a check has ended.
 	hasSeenRetirement, wasStoreUnreachable atomic.Bool
+	// hasReadKeys is set once authenticator knows the volume's trust and revocations.
+	hasReadKeys atomic.Bool
 	// hasOpenedInOutage is set while a share that had been closed serves without an answer from the store.
 	hasOpenedInOutage atomic.Bool
 
@@ -101,6 +105,9 @@ func (g *gateway) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer g.bucket.Close()
+	if err := g.openAuthenticator(); err != nil {
+		return err
+	}
 	isNew, err := g.openStateDirectory(ctx)
 	if err != nil {
 		return err
@@ -109,7 +116,7 @@ func (g *gateway) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return platform.RunTasks(ctx, platform.System{}, g.relays.Run, watchMemory, func(ctx context.Context) (err error) {
+	return platform.RunTasks(ctx, platform.System{}, g.relays.Run, g.followEnrollment, watchMemory, func(ctx context.Context) (err error) {
 		if configuration.Pair.IsEnabled() {
 			return g.runMember(ctx, siteConfig)
 		}
@@ -142,6 +149,7 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 	}
 	term.Site.GetDetails = func() *record.SiteDetails { return g.admin.GetDetails() }
 	term.Site.Feed.AreChangesHeld = g.mayHaveMissedRetirement
+	term.Site.PrepareFormat = g.requireKeys
 	term.Site.Membership.MergeFile = g.mergePeerFile
 	g.site, err = site.Open(term.Site)
 	defer func() { err = errors.Join(err, g.site.Close()) }()
@@ -167,7 +175,7 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 	}
 	// The site outlives the server, whose handles close through it.
 	siteContext, stopSite := context.WithCancel(context.WithoutCancel(ctx))
-	return platform.RunTasks(ctx, platform.System{}, g.admin.Run, g.runPortal, g.maintainReserve, g.watchRetirement, g.closeIfDeniedAfterOutage, g.presence.Run,
+	return platform.RunTasks(ctx, platform.System{}, g.admin.Run, g.runPortal, g.maintainReserve, g.watchRetirement, g.stayCurrentWithoutStore, g.closeIfDeniedAfterOutage, g.presence.Run,
 		func(context.Context) error { return g.site.Run(siteContext) },
 		func(context.Context) error {
 			if g.member != nil { // The floating address outlives the server too, so that clients see their connections close.
@@ -236,7 +244,7 @@ func (g *gateway) openStateDirectory(ctx context.Context) (isNew bool, err error
 func (g *gateway) newSiteConfig(ctx context.Context, isNew bool) (_ site.Config, err error) {
 	c := g.configuration
 	var feedConfig feed.ClientConfig
-	if g.relays, feedConfig, err = newRelayClient(c, g.bucket, g.identity.VolumeID, g.logger); err != nil {
+	if g.relays, feedConfig, err = newRelayClient(c, c.Feed, g.authenticator, g.bucket, g.identity.VolumeID, g.logger); err != nil {
 		return site.Config{}, err
 	}
 	var bucket objectstore.Store = g.bucket

@@ -47,7 +47,7 @@ func ImportBucket(ctx context.Context, configuration *config.Config, options Imp
 	importConfig := importer.Config{Bucket: bucket, Prefix: configuration.Store.Prefix, Logger: logger, OnFinding: options.OnFinding}
 	importConfig.ReadMetadata, importConfig.IgnoresMtime = bucket.ReadMetadata, options.IgnoresMtime
 	var relays *relay.Client
-	if relays, importConfig.Feed, err = newRelayClient(configuration, bucket, volumeID, logger); err != nil {
+	if relays, importConfig.Feed, err = newCommandRelayClient(ctx, configuration, bucket, volumeID, logger); err != nil {
 		return nil, err
 	}
 	defer relays.Close()

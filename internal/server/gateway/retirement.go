@@ -150,6 +150,12 @@ func (g *gateway) mayHaveMissedRetirement() bool {
 	return g.wasStoreUnreachable.Load() && !g.site.Feed.IsCurrent() || g.hasSeenRetirement.Load()
 }
 
+// stayCurrentWithoutStore lifts the hold of mayHaveMissedRetirement, and the uploader's other waits for the feed, in an
+// office that reaches only a sequencer. One whose credentials the store refuses stays held.
+func (g *gateway) stayCurrentWithoutStore(ctx context.Context) error {
+	return g.site.Feed.StayCurrentByAppending(ctx, func() bool { return !errors.Is(g.site.Monitor.LastError(), objectstore.ErrAccessDenied) })
+}
+
 // watchRetirement ends a running gateway whose site is retired.
 func (g *gateway) watchRetirement(ctx context.Context) error {
 	for platform.Sleep(ctx, platform.System{}, retirementPollInterval) == nil {

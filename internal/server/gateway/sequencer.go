@@ -36,14 +36,18 @@ func serveGateways(ctx context.Context, configuration *config.Config, isSequence
 	if err != nil {
 		return err
 	}
+	authenticator, followRevocations, err := openServerAuthenticator(ctx, configuration, store, logger)
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", configuration.Sequencer.Listen)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
 	logger.Info("listening for gateways", "address", listener.Addr().String())
-	relayServer := relay.NewServer(relay.ServerConfig{Secret: configuration.Sequencer.Secret, Bucket: bucket, Prefix: configuration.Store.Prefix, VolumeID: volumeID, Logger: logger})
-	var tasks []func(context.Context) error
+	relayServer := relay.NewServer(relay.ServerConfig{Authenticator: authenticator, Bucket: bucket, Prefix: configuration.Store.Prefix, VolumeID: volumeID, Logger: logger})
+	tasks := []func(context.Context) error{followRevocations}
 	if isSequencer {
 		relayServer.Sequencer = feed.NewSequencer(feed.SequencerConfig{
 			Runtime: platform.System{}, Store: store, VolumeID: volumeID, Relays: relayServer, Logger: logger, Tuning: configuration.Feed.Tuning,

@@ -42,7 +42,7 @@ func (w *Workspace) startRepairs(ctx context.Context, state *index.Index, repair
 			return err
 		}
 	}
-	client, err := w.newFeedClient("verify", state)
+	client, err := w.newFeedClient(ctx, "verify", state)
 	if err != nil {
 		return err
 	}
@@ -51,8 +51,8 @@ func (w *Workspace) startRepairs(ctx context.Context, state *index.Index, repair
 	})
 }
 
-func (w *Workspace) newFeedClient(site string, state *index.Index) (*feed.Client, error) {
-	relays, feedConfig, err := newRelayClient(w.configuration, w.bucket, w.volumeID, w.logger)
+func (w *Workspace) newFeedClient(ctx context.Context, site string, state *index.Index) (*feed.Client, error) {
+	relays, feedConfig, err := newCommandRelayClient(ctx, w.configuration, w.bucket, w.volumeID, w.logger)
 	if err != nil {
 		return nil, err
 	}
@@ -112,12 +112,12 @@ func (w *Workspace) openBucketDestination(ctx context.Context, location string) 
 }
 
 // NewCollector completes collectorConfig. run catches up with the feed and runs the collector.
-func (w *Workspace) NewCollector(collectorConfig collector.Config) (_ *collector.Collector, run func(context.Context) error, err error) {
+func (w *Workspace) NewCollector(ctx context.Context, collectorConfig collector.Config) (_ *collector.Collector, run func(context.Context) error, err error) {
 	volume, err := w.openVolume("index", false)
 	if err != nil {
 		return nil, nil, err
 	}
-	client, err := w.newFeedClient(collector.Site, volume.Index)
+	client, err := w.newFeedClient(ctx, collector.Site, volume.Index)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sitefs/internal/platform"
+	"sitefs/internal/replication/enrollment"
 	"sitefs/internal/replication/feed"
 	"sitefs/internal/server/config"
 	"sitefs/internal/storage/objectstore"
@@ -47,12 +48,20 @@ func CreateVolume(ctx context.Context, configuration *config.Config, waitForVers
 		if err := verifyBucket(ctx, bucket, store); err != nil {
 			return feed.Volume{}, err
 		}
+		if isNew { // This precedes the volume, so that no gateway can enroll itself in it.
+			if err := enrollment.RequireKeys(ctx, store); err != nil {
+				return feed.Volume{}, err
+			}
+		}
 		return feed.OpenVolume(ctx, platform.System{}, store)
 	})
 }
 
-// refuseUsedPrefix fails if store has no volume, but objects other than the probes of earlier checks.
+// refuseUsedPrefix fails if store has no volume, but objects other than those of earlier checks and attempts.
 func refuseUsedPrefix(ctx context.Context, prefix string, store objectstore.Store) error {
+	isForeign := func(object objectstore.ObjectInfo) bool {
+		return !strings.HasPrefix(object.Key, "probes/") && object.Key != enrollment.UpgradedKeysKey
+	}
 	for options := (objectstore.ListOptions{}); ; {
 		var page objectstore.Page
 		err := objectstore.Retry(ctx, platform.System{}, func(ctx context.Context) (err error) {
@@ -62,7 +71,7 @@ func refuseUsedPrefix(ctx context.Context, prefix string, store objectstore.Stor
 		if err != nil {
 			return err
 		}
-		if index := slices.IndexFunc(page.Objects, func(object objectstore.ObjectInfo) bool { return !strings.HasPrefix(object.Key, "probes/") }); index >= 0 {
+		if index := slices.IndexFunc(page.Objects, isForeign); index >= 0 {
 			if _, err := feed.ReadVolume(ctx, platform.System{}, store); !errors.Is(err, objectstore.ErrNotFound) {
 				return err
 			}

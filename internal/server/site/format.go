@@ -89,5 +89,8 @@ func (s *Site) listAwaitedGateways(ctx context.Context) (_ []string, err error) 
 	if gateways.Statuses, err = s.Index.ListSites(); err != nil {
 		return nil, err
 	}
-	return gateways.ListOutdated(), nil
+	if outdated := gateways.ListOutdated(); len(outdated) > 0 || s.config.PrepareFormat == nil {
+		return outdated, nil
+	}
+	return s.config.PrepareFormat(ctx, gateways.ListActiveSites())
 }

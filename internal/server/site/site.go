@@ -51,6 +51,9 @@ type Config struct {
 	OnBatches  func([]*record.Batch)
 	GetDetails func() *record.SiteDetails
 	Membership Membership
+	// PrepareFormat, if set, is called before the format is raised, once every gateway of sites supports it. It describes
+	// what the raise must still wait for.
+	PrepareFormat func(ctx context.Context, sites []string) (awaited []string, err error)
 
 	Journal journal.Config
 	Cache   cache.Config

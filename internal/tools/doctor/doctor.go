@@ -59,7 +59,7 @@ func Run(ctx context.Context, configuration *config.Config) ([]Finding, error) {
 	checker := bucketChecker{bucket, store, configuration.Store}
 	checks := checker.listChecks()
 	checks = append(checks, check{"disk", func(context.Context) Finding { return checkDisk(configuration) }})
-	checks = append(checks, checker.listLinkChecks(configuration.Feed)...)
+	checks = append(checks, checker.listLinkChecks(configuration)...)
 	if len(configuration.Feed.Sequencers) == 0 {
 		checks = append(checks, check{"sequencer", func(context.Context) Finding {
 			return newProblem(SeverityWarning, "run `sitefs sequencer` near the bucket and set feed.sequencers", "none is configured, so saves take seconds to reach other sites")

@@ -22,7 +22,7 @@ func (c bucketChecker) checkFormat(ctx context.Context, volume feed.Volume) Find
 		return c.newRequestProblem(err)
 	}
 	outdated := fleet.Fleet{Disks: disks, ReplacedCutoff: time.Now().Add(-fleet.ReplacedDiskTimeout)}.ListOutdated()
-	return newProblem(SeverityWarning, "upgrade every gateway, or run `sitefs retire` for a site that is gone; a running gateway then raises the format",
+	return newProblem(SeverityWarning, "upgrade every gateway, or run `sitefs retire` for a site that is gone, and give the sequencers and relays their key; `sitefs status` names what is awaited",
 		"%016x has format version %d, expected %d; gateways with an older release: %s",
 		volume.ID, volume.FormatVersion, namespace.FormatVersion, cmp.Or(strings.Join(outdated, "; "), "none"))
 }

@@ -3,11 +3,13 @@ package doctor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"sitefs/internal/platform"
+	"sitefs/internal/replication/enrollment"
 	"sitefs/internal/replication/feed"
 	"sitefs/internal/replication/relay"
 	"sitefs/internal/replication/transport"
@@ -19,7 +21,8 @@ import (
 const probeRoundTrips = 9
 
 // listLinkChecks returns a check for each sequencer and relay.
-func (c bucketChecker) listLinkChecks(settings config.Feed) (checks []check) {
+func (c bucketChecker) listLinkChecks(configuration *config.Config) (checks []check) {
+	settings := configuration.Feed
 	var measuring sync.Mutex
 	for index, address := range slices.Concat(settings.Sequencers, settings.Relays) {
 		name := "sequencer"
@@ -27,8 +30,13 @@ func (c bucketChecker) listLinkChecks(settings config.Feed) (checks []check) {
 			name = "relay"
 		}
 		checks = append(checks, check{name, func(ctx context.Context) Finding {
+			authenticator, err := c.openAuthenticator(ctx, configuration)
+			if err != nil {
+				return newProblem(SeverityError, fmt.Sprintf("install the output of `sitefs enroll --site %q` as %s", configuration.Site, config.GetGatewayKeyPath(configuration.Path)),
+					"%s admits only enrolled gateways: %v", address, err)
+			}
 			var session *transport.Session
-			client, err := c.newRelayClient(ctx, address, settings.Secret)
+			client, err := c.newRelayClient(ctx, address, authenticator)
 			if err == nil {
 				defer client.Close()
 				session, err = client.ConnectPreferred(ctx)
@@ -37,7 +45,7 @@ func (c bucketChecker) listLinkChecks(settings config.Feed) (checks []check) {
 				return newProblem(SeverityError, "give it this gateway's [store] settings and restart it, or remove it from [feed]", "%v", err)
 			}
 			if err != nil {
-				return newProblem(SeverityError, "start or upgrade it, open its port, and give it the same secret as feed.secret", "%v", err)
+				return newProblem(SeverityError, "start or upgrade it, open its port, and give it the key of `sitefs enroll --sequencer` or, below format version 6, the same secret as feed.secret", "%v", err)
 			}
 			if !measuring.TryLock() { // All of them are beside the bucket, so one measures the link.
 				waitForRoundTrips(ctx, session, 3)
@@ -50,11 +58,27 @@ func (c bucketChecker) listLinkChecks(settings config.Feed) (checks []check) {
 	return checks
 }
 
-// newRelayClient returns a client of address. Without a readable volume, which checkVolume reports, it checks only the link.
-func (c bucketChecker) newRelayClient(ctx context.Context, address, secret string) (*relay.Client, error) {
+// openAuthenticator fails if the gateway's key is unusable or, as far as the bucket shows, not admitted.
+func (c bucketChecker) openAuthenticator(ctx context.Context, configuration *config.Config) (*enrollment.Authenticator, error) {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout/3)
 	defer cancel()
-	clientConfig := relay.ClientConfig{Relays: []string{address}, Secret: secret, Limits: c.bucket.Limits()}
+	authenticator, err := configuration.OpenAuthenticator(ctx, c.store)
+	switch {
+	case authenticator == nil:
+		return nil, err
+	case err != nil: // Other checks report the store. The link is tried with the key, if that has an administrator's signature.
+		key := authenticator.GetKey()
+		authenticator.SetTrust(enrollment.Trust{AreKeysRequired: key != nil && key.Authority != nil})
+		return authenticator, nil
+	}
+	return authenticator, authenticator.CheckOwnKey()
+}
+
+// newRelayClient returns a client of address. Without a readable volume, which checkVolume reports, it checks only the link.
+func (c bucketChecker) newRelayClient(ctx context.Context, address string, authenticator transport.Authenticator) (*relay.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout/3)
+	defer cancel()
+	clientConfig := relay.ClientConfig{Relays: []string{address}, Authenticator: authenticator, Limits: c.bucket.Limits()}
 	if volume, err := feed.ReadVolume(ctx, platform.System{}, c.store); err == nil {
 		clientConfig.VolumeID, clientConfig.Bucket, clientConfig.Prefix = volume.ID, c.bucket, c.settings.Prefix
 	}

@@ -55,7 +55,7 @@ func startFarLink(b *testing.B, adjustLink func(*link.Config)) (*link.PacketLink
 
 // connectSession starts a server that calls handle once a stream's first message has arrived, and connects to it.
 func connectSession(b *testing.B, carrier *link.PacketLink, handle func(context.Context, *transport.Stream) error) *transport.Session {
-	const secret = "0123456789abcdef"
+	secret, _ := transport.NewSecret("0123456789abcdef") // It is long enough.
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(b, err)
 	go func() { _ = transport.Serve(b.Context(), listener, secret, handle, slog.New(slog.DiscardHandler)) }()
