@@ -26,13 +26,15 @@ const (
 	maxJitter = 5 * time.Millisecond
 	// A sender keeps targetQueueDelay of the link's peak rate in the bottleneck's queue. Traffic that
 	// queues more than that gets a larger share, in proportion.
-	targetQueueDelay    = 12 * time.Millisecond
+	targetQueueDelay = 12 * time.Millisecond
+	// On a slow link it keeps minTargetQueueBytes, as far as that is within maxTargetQueueDelay.
 	minTargetQueueBytes = 16 << 10
+	maxTargetQueueDelay = 25 * time.Millisecond
 
 	// Loss is measured over lossWindowPackets, or until maxWindowLosses, which exceeds one burst.
 	lossWindowPackets = 1024
 	maxWindowLosses   = 64
-	// More loss than maxRandomLossRate is taken as a full queue or a policer.
+	// More loss than maxRandomLossRate lowers the rate at once, until the next samples. Only a lossCeiling keeps it low.
 	maxRandomLossRate = 0.05
 )
 
@@ -46,7 +48,7 @@ type rateSample struct {
 }
 
 // rateController decides how fast to send. It keeps its rate while the session is idle, because most
-// messages end before any feedback arrives, and it does not react to random loss. It performs no I/O.
+// messages end before any feedback arrives, and it tolerates loss that does not depend on the rate. It performs no I/O.
 type rateController struct {
 	rate float64
 	// peakRate is the highest recent delivery rate: the link's capacity without other traffic.
@@ -55,6 +57,7 @@ type rateController struct {
 	backgroundDelay time.Duration
 	// lossRate is a moving average of the random loss.
 	lossRate float64
+	ceiling  lossCeiling
 
 	lastProbeTime, nextProbeTime, probeInterval time.Duration
 	// probeBaseRate is the rate when the last probe started.
@@ -66,15 +69,16 @@ type rateController struct {
 }
 
 func newRateController() rateController {
-	return rateController{rate: initialRate, probeInterval: minProbeInterval}
+	return rateController{rate: initialRate, probeInterval: minProbeInterval, ceiling: lossCeiling{detector: newLossDetector()}}
 }
 
 func (c *rateController) isNearPeak() bool { return c.rate >= 0.8*c.peakRate }
 
 // isProbeDue reports whether to probe now, with queuedBytes to send. A probe that needs no padding is free.
+// Under a ceiling it would only measure a policer's burst size, at the cost of other traffic.
 func (c *rateController) isProbeDue(queuedBytes int, now time.Duration) bool {
 	isFree := float64(queuedBytes) >= probeGain*c.rate*probeDuration.Seconds()
-	return now >= c.nextProbeTime || isFree && now >= c.lastProbeTime+freeProbeInterval
+	return c.ceiling.rate == 0 && (now >= c.nextProbeTime || isFree && now >= c.lastProbeTime+freeProbeInterval)
 }
 
 // startProbe schedules the next probe. jitter, from 0 to 1, separates the probes of sessions on one link.
@@ -97,6 +101,7 @@ func (c *rateController) addSample(sample rateSample, roundTrip, now time.Durati
 	c.peakRate = max(c.peakRate, deliveryRate)
 	switch {
 	case sample.isProbe:
+		c.ceiling.hasDeepQueue = c.ceiling.hasDeepQueue || sample.queueDelay >= c.getDeepQueueDelay()
 		c.setRate(max(deliveryRate, minDecreaseFactor*c.probeBaseRate), now)
 		if hasFoundCapacity := deliveryRate > 1.3*c.probeBaseRate; hasFoundCapacity {
 			c.nextProbeTime = now + probeDuration
@@ -110,7 +115,7 @@ func (c *rateController) addSample(sample rateSample, roundTrip, now time.Durati
 		// With a queue, the receive rate is this sender's share. Correcting the queue over two round
 		// trips keeps the loop stable although its feedback is one round trip old.
 		queuedBytes := sample.receiveRate * sample.queueDelay.Seconds()
-		targetBytes := max(c.peakRate*targetQueueDelay.Seconds(), minTargetQueueBytes)
+		targetBytes := c.peakRate * c.getTargetQueueDelay().Seconds()
 		rate := sample.receiveRate + (targetBytes-queuedBytes)/(2*(roundTrip+sampleDuration)).Seconds()
 		c.setRate(max((c.rate+min(rate, 1.03*c.peakRate))/2, minDecreaseFactor*c.rate), now)
 	}
@@ -154,11 +159,32 @@ func (c *rateController) addOutcome(sendTime time.Duration, isLost bool, now tim
 	}
 	isPathBroken = c.rate < initialRate && lossRate > 0.5
 	c.windowStartTime = now // The packets in flight were sent at the old rate.
-	c.setRate(c.rate*max(0.95-lossRate, 0.3), now)
+	if c.ceiling.rate == 0 {
+		c.setRate(c.rate*max(0.95-lossRate, 0.3), now)
+	}
 	return isPathBroken
 }
 
+// getTargetQueueDelay returns how much of peakRate this sender keeps in the bottleneck's queue.
+func (c *rateController) getTargetQueueDelay() time.Duration {
+	minBytesDelay := time.Duration(minTargetQueueBytes / max(c.peakRate, minRate) * float64(time.Second))
+	return min(max(targetQueueDelay, minBytesDelay), maxTargetQueueDelay)
+}
+
+// getDeepQueueDelay returns the length from which a queue signals congestion by delay, well before it drops packets.
+func (c *rateController) getDeepQueueDelay() time.Duration { return c.getTargetQueueDelay() * 8 / 5 }
+
+// applyCeiling updates the ceiling. The rate follows it, unless a queue keeps the rate lower.
+func (c *rateController) applyCeiling(queueDelay, roundTrip, now time.Duration) {
+	if c.ceiling.updateRate(roundTrip, now); c.ceiling.rate != 0 && (c.rate > c.ceiling.rate || queueDelay < maxJitter) {
+		c.rate = c.ceiling.rate
+	}
+}
+
 func (c *rateController) setRate(rate float64, now time.Duration) {
+	if c.ceiling.rate != 0 {
+		rate = min(rate, c.ceiling.rate)
+	}
 	wasNearPeak := c.isNearPeak()
 	if c.rate = max(rate, minRate); wasNearPeak && !c.isNearPeak() { // The cause may end while the session is idle.
 		c.probeInterval = minProbeInterval

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -67,7 +68,7 @@ func newSession(keys sessionKeys, limits bandwidth.Limits) *Session {
 		inbox: inbox{messages: map[uint64]*incomingMessage{}}, streams: map[uint64]*Stream{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	s.udp = udpPath{session: s, pacer: pacer{rateController: newRateController()}}
+	s.udp = udpPath{session: s, pacer: pacer{rateController: newRateController()}, drawJitter: rand.Float64}
 	s.pool = connectionPool{session: s, pacer: pacer{rateController: rateController{rate: unlimitedRate}}}
 	return s
 }

@@ -51,6 +51,9 @@ type sentPacket struct {
 	sizeBytes int
 	// isResolved marks a packet that is acknowledged, lost, or itself an acknowledgement.
 	isResolved bool
+	// hasOutcome marks one that an acknowledgement has resolved, while the path had queueDelay.
+	hasOutcome, isLost bool
+	queueDelay         time.Duration
 }
 
 func (u *udpSender) getNextNumber() uint64 { return u.resolvedCount + uint64(len(u.packets)) + 1 }
@@ -104,10 +107,12 @@ func (p *udpPath) handleAcknowledgement(f *frame, now time.Duration) error {
 		if !packet.isResolved && (isReceived || highest.sendTime-packet.sendTime > u.getReorderWindow()) {
 			p.isUsable = p.isUsable || isReceived
 			p.resolve(packet, isReceived)
+			packet.hasOutcome, packet.isLost, packet.queueDelay = wasUsable, !isReceived, p.pacer.queueDelay
 			isBroken = !packet.isProbe && p.pacer.addOutcome(packet.sendTime, !isReceived, now) || isBroken
 			isBroken = p.isUsable && u.largeLosses.addOutcome(packet, isReceived, u.roundTrip+minStallTimeout) || isBroken
 		}
 	}
+	p.updateCeiling(now)
 	u.dropResolved()
 	if isBroken {
 		p.fail(now)
@@ -121,6 +126,17 @@ func (p *udpPath) handleAcknowledgement(f *frame, now time.Duration) error {
 		p.session.wakeSender()
 	}
 	return nil
+}
+
+// updateCeiling passes on the outcomes of the packets that dropResolved removes next, which keeps them in order.
+func (p *udpPath) updateCeiling(now time.Duration) {
+	packets, roundTrip, deepQueueDelay := p.sender.packets, p.sender.minRoundTrip.get(), p.pacer.getDeepQueueDelay()
+	for index := 0; index < len(packets) && packets[index].isResolved; index++ {
+		if packets[index].hasOutcome {
+			p.pacer.ceiling.addOutcome(&packets[index], deepQueueDelay, roundTrip, now)
+		}
+	}
+	p.pacer.applyCeiling(p.pacer.queueDelay, roundTrip, now)
 }
 
 func (p *udpPath) resolve(packet *sentPacket, isReceived bool) {

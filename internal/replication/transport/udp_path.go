@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"math/rand/v2"
 	"net"
 	"time"
 
@@ -35,8 +34,10 @@ type udpPath struct {
 
 	pacer        pacer
 	probeEndTime time.Duration
-	sender       udpSender
-	receiver     udpReceiver
+	// drawJitter returns a random number from 0 to 1.
+	drawJitter func() float64
+	sender     udpSender
+	receiver   udpReceiver
 }
 
 // udpReceiver is what the next acknowledgement reports.
@@ -124,6 +125,8 @@ func (p *udpPath) addPacedPackets(batch *datagramBatch, now time.Duration) (next
 			return never
 		}
 		if nextTime := p.pacer.getNextTime(gain, now); nextTime > now {
+			// The next packet reveals a lost tail too. A ping would end the burst, and a slow sender would get no rate samples.
+			p.nextPingTime = max(p.nextPingTime, nextTime+p.sender.getReorderWindow())
 			return nextTime
 		}
 		if p.isWindowFull() && (message == nil || !message.isControl()) {
@@ -167,7 +170,7 @@ func (p *udpPath) updateProbe(now time.Duration) bool {
 		p.probeEndTime = 0
 		p.pacer.endBurst(now)
 	case p.probeEndTime == 0 && c.isProbeDue(queuedBytes, now) && !isSaturated && c.rate < p.session.getMaxProbedRate():
-		c.startProbe(now, rand.Float64())
+		c.startProbe(now, p.drawJitter())
 		p.probeEndTime = now + probeDuration
 		c.creditBytes, c.creditTime = 1, now
 		p.pacer.endBurst(now)
@@ -181,7 +184,7 @@ func (p *udpPath) addPacket(batch *datagramBatch, f *frame, run shardRun, isProb
 	sizeBytes := len(batch.data) - start - datagramHeaderBytes + datagramOverheadBytes
 	batch.data = append(batch.data, make([]byte, tagBytes)...)
 	batch.sizes = append(batch.sizes, len(batch.data)-start)
-	p.sender.add(sentPacket{p.pacer.recordDeparture(sizeBytes, isProbe, now), run, sizeBytes, f.frameType == frameAcknowledgement})
+	p.sender.add(sentPacket{departure: p.pacer.recordDeparture(sizeBytes, isProbe, now), run: run, sizeBytes: sizeBytes, isResolved: f.frameType == frameAcknowledgement})
 }
 
 // receive handles an authentic datagram from sender.
