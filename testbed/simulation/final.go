@@ -41,6 +41,9 @@ func (s *simulation) checkEnd() error {
 	if err := s.runLateCheckProbe(); err != nil {
 		return err
 	}
+	if err := s.runArrivalProbe(); err != nil {
+		return err
+	}
 	if err := s.collectFinally(); err != nil {
 		return err
 	}

@@ -29,6 +29,8 @@ type machine struct {
 	uplink *machine
 	// receivePush is nil until a gateway has subscribed.
 	receivePush func(pack *feedpb.Pack, body []byte)
+	// slowLink, if not nil, delays the packs that a gateway fetches, and takes no pushes.
+	slowLink *slowLink
 }
 
 // process is one life of a gateway or sequencer. After its death its tasks unwind on their own

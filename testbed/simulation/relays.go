@@ -11,6 +11,9 @@ import (
 	"sitefs/internal/storage/record"
 )
 
+// withdrawalRate is the fraction of the pushes that a relay withdraws, so that the gateway pulls the pack.
+const withdrawalRate = 0.2
+
 // relays stands in for the relays, as one process sees them. They confirm and push a pack at any time after
 // it is stored.
 type relays struct{ process *process }
@@ -21,6 +24,13 @@ func (r relays) ReceivePushes(ctx context.Context, handler feed.PushHandler) err
 	m := r.process.machine
 	m.receivePush = func(pack *feedpb.Pack, body []byte) {
 		if r.process.isDead || m.isPartitioned {
+			return
+		}
+		if m.slowLink != nil || m.drawChance(withdrawalRate) {
+			if pack.IsFileUsed {
+				m.result.PulledPackCount++
+				handler.Pull(pack)
+			}
 			return
 		}
 		r.process.Go(func() {

@@ -52,6 +52,8 @@ type Result struct {
 	CheckedReclaimCount int64
 	// LockedTurnCount counts the turns under a lock file, and NoticedEditCount the replaced edits whose notice was required.
 	LockedTurnCount, NoticedEditCount int64
+	// The arrival probe counts its listings, and its opens of a version that is still arriving.
+	ArrivalListingCount, StreamedOpenCount, PulledPackCount int64
 	// ExcusedMixCount counts the mixed reads and versions that a known issue explains.
 	ExcusedMixCount int64
 	SMB             smbclient.Counts
@@ -77,6 +79,9 @@ func (r *Result) Add(other Result) {
 	r.ConflictCopyCount += other.ConflictCopyCount
 	r.RetainedEditCount += other.RetainedEditCount
 	r.RevocationCount += other.RevocationCount
+	r.ArrivalListingCount += other.ArrivalListingCount
+	r.StreamedOpenCount += other.StreamedOpenCount
+	r.PulledPackCount += other.PulledPackCount
 	r.TagCount += other.TagCount
 	r.HiddenUpdateCount += other.HiddenUpdateCount
 	r.OrderedChangeCount += other.OrderedChangeCount

@@ -43,6 +43,9 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	require.Positive(t, total.RetainedEditCount)
 	require.Positive(t, total.RevocationCount)
 	require.Positive(t, total.TagCount)
+	require.Positive(t, total.ArrivalListingCount)
+	require.Positive(t, total.StreamedOpenCount)
+	require.Positive(t, total.PulledPackCount)
 	require.Positive(t, total.OrderedChangeCount)
 	require.Positive(t, total.HiddenUpdateCount)
 }

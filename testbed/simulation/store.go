@@ -86,9 +86,13 @@ func (c storeClient) Put(ctx context.Context, key string, body []byte, condition
 }
 
 func (c storeClient) Get(ctx context.Context, key string, options objectstore.GetOptions) (objectstore.Object, error) {
-	return sendRequest(ctx, c.process, func() (objectstore.Object, error) {
+	object, err := sendRequest(ctx, c.process, func() (objectstore.Object, error) {
 		return c.process.machine.bucket.Get(context.Background(), key, options)
 	})
+	if link := c.process.machine.slowLink; link != nil && err == nil && strings.HasPrefix(key, storePrefix+"packs/") {
+		err = link.receive(ctx, c.process, len(object.Body))
+	}
+	return object, err
 }
 
 func (c storeClient) Delete(ctx context.Context, key, versionID string) error {

@@ -5,6 +5,7 @@
 package fallback
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -27,6 +28,8 @@ type Config struct {
 	States  StateStore
 	Files   OpenFiles
 	Logger  *slog.Logger
+	// An open does not wait for a head that lacks over MaxAwaitedBytes: each of its reads waits for its own bytes. Default 32 MiB.
+	MaxAwaitedBytes int64
 	// RefreshInterval is the age from which an open rewrites the time of a name's state.
 	RefreshInterval  time.Duration
 	IsStoreReachable func() bool
@@ -101,6 +104,7 @@ type Selector struct {
 // New returns a Selector that prefetches in tasks of background until lifetime ends. The caller runs RunArrivalChecks,
 // RunPrefetchRetries and ResumePrefetches.
 func New(lifetime context.Context, background *platform.Group, config Config) *Selector {
+	config.MaxAwaitedBytes = cmp.Or(config.MaxAwaitedBytes, 32<<20)
 	s := &Selector{
 		config: config, arrivals: newArrivalTable(config.Runtime),
 		prefetchRetries: platform.NewTimerQueue[namespace.Key](config.Runtime, prefetchRetryInterval),

@@ -20,8 +20,6 @@ const (
 	// A head gets maxAwaitedAttempts such timeouts, which stay below the 30 seconds that SMB clients
 	// wait at least.
 	maxAwaitedAttempts = 4
-	// An open does not wait for a head that lacks over maxAwaitedBytes. Each of its reads waits for its own bytes.
-	maxAwaitedBytes = 32 << 20
 	// From maxResponsiveSilence on, an outage may have begun that is not yet detected.
 	maxResponsiveSilence = time.Second
 	fetchRetryInterval   = 500 * time.Millisecond
@@ -76,22 +74,22 @@ func (s *Selector) waitForUncached(ctx context.Context, open *Open, mayReadPrede
 		if hasGrace || s.isLinkOutage(err) || !s.config.IsStoreReachable() {
 			return false
 		}
-		if s.config.Cache.CountMissingBytes(head) > maxAwaitedBytes {
+		if s.config.Cache.CountMissingBytes(head) > s.config.MaxAwaitedBytes {
 			break
 		}
 	}
 	return true
 }
 
-// isTooLargeToAwait reports whether head lacks over maxAwaitedBytes while the link answers. It fetches the manifest, without which an
+// isTooLargeToAwait reports whether head lacks over Config.MaxAwaitedBytes while the link answers. It fetches the manifest, without which an
 // edit of a large file would count as missing altogether.
 func (s *Selector) isTooLargeToAwait(ctx context.Context, head *record.Content) bool {
-	if s.config.Cache.CountMissingBytes(head) <= maxAwaitedBytes || !s.isLinkResponsive() {
+	if s.config.Cache.CountMissingBytes(head) <= s.config.MaxAwaitedBytes || !s.isLinkResponsive() {
 		return false
 	}
 	ctx, cancel := s.config.Runtime.WithTimeout(objectstore.WithForeground(ctx), GraceFetchTimeout)
 	defer cancel()
-	return s.config.Cache.LoadManifests(ctx, head) == nil && s.config.Cache.CountMissingBytes(head) > maxAwaitedBytes
+	return s.config.Cache.LoadManifests(ctx, head) == nil && s.config.Cache.CountMissingBytes(head) > s.config.MaxAwaitedBytes
 }
 
 func (s *Selector) isLinkResponsive() bool {

@@ -19,7 +19,7 @@ func (v *Volume) newSelector() *fallback.Selector {
 		Runtime: c.Runtime, Replica: c.Replica, Cache: c.Cache, Pins: c.Pins, Logger: c.Logger,
 		States: nameStateStore{v}, Files: openFileTable{v}, RefreshInterval: localstate.RefreshInterval,
 		IsStoreReachable: c.IsStoreReachable, IsLinkSilent: c.IsLinkSilent, IsIndexRebuilding: c.IsIndexRebuilding, MarkUsed: c.MarkUsed,
-		GetStoreSilence: c.Cache.GetStoreSilence,
+		GetStoreSilence: c.Cache.GetStoreSilence, MaxAwaitedBytes: c.MaxAwaitedBytes,
 	})
 }
 

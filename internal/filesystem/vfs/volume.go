@@ -68,6 +68,8 @@ type Config struct {
 	MarkUsed, MarkSaved func(objectKey string)
 	// AnnouncePack, if set, is a cache.PackObserver for the packs of files that are still being written.
 	AnnouncePack func(ctx context.Context, objectKey string, chunks []*record.Chunk, endOffset int64, isStored bool)
+	// MaxAwaitedBytes is fallback.Config.MaxAwaitedBytes.
+	MaxAwaitedBytes int64
 	// History serves OpenOptions.AsOf and Handle.ListVersionTimes.
 	History History
 	// Audit receives every change that a local client makes, in order. It must not block.

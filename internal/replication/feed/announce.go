@@ -35,6 +35,8 @@ type RelayClient interface {
 type PushHandler struct {
 	Expect func(pack *feedpb.Pack) (release func())
 	Accept func(object []byte, chunks []*record.Chunk) error
+	// Pull receives a stored pack of a used file that the relay has not pushed.
+	Pull func(pack *feedpb.Pack)
 	// AcceptEntry receives an entry object or its delta.
 	AcceptEntry func(entry *feedpb.Delivery)
 }
@@ -59,6 +61,8 @@ type PackReceiver interface {
 	ExpectContent(hash []byte) (release func())
 	// AcceptPack receives a pack object or its delta, and its chunks, which are not verified.
 	AcceptPack(object []byte, chunks []*record.Chunk) error
+	// PullPack starts to fetch the chunks of a stored pack that are not cached. It does not block.
+	PullPack(chunks []*record.Chunk)
 }
 
 type targetInterestsKey struct{}
@@ -149,7 +153,10 @@ func (s *Sequencer) startPackPush(ctx context.Context, pack *feedpb.Pack, source
 }
 
 func (c *Client) receivePushes(ctx context.Context) error {
-	return c.config.Relays.ReceivePushes(ctx, PushHandler{c.expectPack, c.config.Packs.AcceptPack, c.acceptEntry})
+	return c.config.Relays.ReceivePushes(ctx, PushHandler{
+		Expect: c.expectPack, Accept: c.config.Packs.AcceptPack, AcceptEntry: c.acceptEntry,
+		Pull: func(pack *feedpb.Pack) { c.config.Packs.PullPack(pack.Chunks) },
+	})
 }
 
 func (c *Client) expectPack(pack *feedpb.Pack) (release func()) {

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/platform"
 	"sitefs/internal/platform/priority"
@@ -13,17 +13,6 @@ import (
 	"sitefs/internal/replication/relay/relaypb"
 	"sitefs/internal/replication/transport"
 )
-
-// maxQueuedPushBytes bounds the packs that wait for one gateway's link. Those of more work than
-// maxQueuedPushBytes get half of it, so a long transfer leaves room for short ones.
-const maxQueuedPushBytes = 64 << 20
-
-// subscriber is a gateway's stream of pushes.
-type subscriber struct {
-	stream        *transport.Stream
-	queuedBytes   atomic.Int64
-	acceptsDeltas bool
-}
 
 func (s *Server) handleSubscription(stream *transport.Stream) error {
 	subscription := &relaypb.Subscription{}
@@ -35,7 +24,7 @@ func (s *Server) handleSubscription(stream *transport.Stream) error {
 	}
 	route := &feedpb.Route{RelayId: s.id, Address: stream.LocalAddress(), SubscriptionId: platform.NewID(platform.System{})}
 	s.mu.Lock()
-	s.subscribers[route.SubscriptionId] = &subscriber{stream: stream, acceptsDeltas: subscription.AcceptsDeltas}
+	s.subscribers[route.SubscriptionId] = newSubscriber(stream, subscription)
 	s.mu.Unlock()
 	err := sendMessage(stream.Context(), stream, &relaypb.Push{Route: route, AcceptsDeltas: true}, nil)
 	if err == nil {
@@ -62,26 +51,45 @@ func (s *Server) executePush(ctx context.Context, order *relaypb.PushOrder) erro
 	if err != nil {
 		return err
 	}
-	limitBytes := int64(maxQueuedPushBytes)
-	if order.Pack.WorkBytes > maxQueuedPushBytes {
-		limitBytes /= 2
+	if err = s.pushPack(ctx, target, order.Pack, body); errors.Is(err, errLinkIsFull) && target.acceptsWithdrawals {
+		return s.withdrawPush(ctx, target, order, err)
 	}
-	sizeBytes := cmp.Or(int64(len(body)), order.Pack.GetSizeBytes())
+	return err
+}
+
+// pushPack sends body, or the stored pack if that is empty.
+func (s *Server) pushPack(ctx context.Context, target *subscriber, pack *feedpb.Pack, body []byte) error {
+	sizeBytes := cmp.Or(int64(len(body)), pack.GetSizeBytes())
 	defer target.queuedBytes.Add(-sizeBytes)
-	if queuedBytes := target.queuedBytes.Add(sizeBytes); queuedBytes > limitBytes {
-		return fmt.Errorf("%d bytes are queued for the gateway, expected at most %d", queuedBytes, limitBytes)
+	err := target.addToQueue(pack, sizeBytes)
+	if err == nil && len(body) == 0 {
+		body, err = s.readStoredPack(ctx, pack.Chunks[0].PackId)
 	}
-	if len(body) == 0 {
-		if body, err = s.readStoredPack(ctx, order.Pack.Chunks[0].PackId); err != nil {
-			return err
-		}
+	if err != nil {
+		return err
 	}
-	push := &relaypb.Push{Pack: order.Pack}
+	push, linkCtx := &relaypb.Push{Pack: pack}, priority.AddWork(target.stream.Context(), pack.WorkBytes)
 	if err := sendMessage(target.stream.Context(), target.stream, push, nil); err != nil {
 		return err
 	}
+	if err := target.waitForLink(linkCtx, pack, sizeBytes); err != nil {
+		return err
+	}
+	defer target.sending.Release(sizeBytes, 0)
 	s.PushedBytes.Add(int64(len(body)))
-	return sendMessage(priority.AddWork(target.stream.Context(), order.Pack.WorkBytes), target.stream, push, body)
+	return sendMessage(linkCtx, target.stream, push, body)
+}
+
+// withdrawPush has the gateway fetch the pack once it is stored, if it uses the file. Otherwise it returns cause.
+func (s *Server) withdrawPush(ctx context.Context, target *subscriber, order *relaypb.PushOrder, cause error) error {
+	pack := proto.CloneOf(order.Pack)
+	if pack.IsFileUsed {
+		if cause = nil; !pack.IsStored {
+			cause = s.WaitForPack(ctx, pack.Chunks[0].PackId, order.Source)
+		}
+		pack.IsStored = cause == nil
+	}
+	return errors.Join(cause, sendMessage(target.stream.Context(), target.stream, &relaypb.Push{Pack: pack, IsWithdrawn: true}, nil))
 }
 
 // waitForArrival returns the ordered pack or, with acceptsDelta, its delta. It returns nothing if the pack must be read

@@ -21,7 +21,7 @@ import (
 
 var testPackID = []byte{1}
 
-// subscribeClient returns a gateway's route, and a channel with "expect", the body and "release" for each push.
+// subscribeClient returns a gateway's route, and a channel with "expect", the body and "release" for each push, and "pull" for each pull.
 func subscribeClient(t *testing.T, bucket objectstore.Store, address string) (objectstore.Store, *feedpb.Route, <-chan string) {
 	store, _ := connectClient(t, bucket, ClientConfig{Relays: []string{address}})
 	client, events := store.(*relayedStore).client, make(chan string, 8)
@@ -37,6 +37,7 @@ func subscribeClient(t *testing.T, bucket objectstore.Store, address string) (ob
 				events <- string(object)
 				return nil
 			},
+			Pull:        func(*feedpb.Pack) { events <- "pull" },
 			AcceptEntry: func(entry *feedpb.Delivery) { events <- string(entry.EntryObject) },
 		}), context.Canceled)
 	})
@@ -106,6 +107,41 @@ func TestPackIsPushedOnArrivalAndConfirmedOnlyOnceStored(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestPackThatTheLinkCannotTakeIsPulledOnceStored(t *testing.T) {
+	t.Parallel()
+	bucket := gatedStore{memstore.New(time.Now), make(chan struct{}), nil}
+	server, address := startRelay(t, bucket, testVolumeID)
+	writer, source, _ := subscribeClient(t, bucket, address)
+	_, destination, events := subscribeClient(t, bucket, address)
+	server.mu.Lock()
+	link := server.subscribers[destination.SubscriptionId].sending
+	server.mu.Unlock()
+	require.NoError(t, link.Acquire(t.Context(), 2*maxSendingPushBytes, 0))
+	results := make(chan error, 2)
+	pushPack := func(endOffset int64, isStored, isFileUsed bool) error {
+		pack := &feedpb.Pack{Chunks: []*record.Chunk{{PackId: testPackID}}, EndOffset: endOffset, IsStored: isStored, IsFileUsed: isFileUsed}
+		return server.PushPack(t.Context(), pack, source, destination)
+	}
+	go func() {
+		_, err := writer.Put(t.Context(), testPackKey, []byte("content"), ifAbsent)
+		results <- err
+	}()
+	go func() { results <- pushPack(2, false, true) }()
+	require.Equal(t, "expect", <-events)
+	require.Never(t, func() bool { return len(events) > 0 }, linkWaitTimeout+100*time.Millisecond, 10*time.Millisecond, "the pack is not stored")
+	close(bucket.gate)
+	require.NoError(t, errors.Join(<-results, <-results))
+	require.ElementsMatch(t, []string{"release", "pull"}, []string{<-events, <-events})
+
+	require.ErrorIs(t, pushPack(2, true, false), errLinkIsFull, "nobody uses the file")
+	require.Equal(t, []string{"expect", "release"}, []string{<-events, <-events})
+	link.Release(2*maxSendingPushBytes, 0)
+	require.NoError(t, pushPack(3, true, true))
+	require.Equal(t, "pull", <-events, "the rest of the version follows the withdrawn pack")
+	require.NoError(t, pushPack(1, true, true))
+	require.Equal(t, []string{"expect", "content", "release"}, []string{<-events, <-events, <-events}, "the start of the next version is pushed")
 }
 
 func TestUnreachableRelayDelaysOnlyTheFirstPush(t *testing.T) {

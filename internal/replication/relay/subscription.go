@@ -44,7 +44,7 @@ func (c *Client) ReceivePushes(ctx context.Context, handler feed.PushHandler) er
 func (r *route) openSubscription(ctx context.Context, session *transport.Session) (*transport.Stream, error) {
 	stream := session.OpenStream(servicePush, false)
 	context.AfterFunc(ctx, func() { _ = stream.Close() })
-	return stream, sendMessage(ctx, stream, &relaypb.Subscription{VolumeId: r.config.VolumeID, AcceptsDeltas: true}, nil)
+	return stream, sendMessage(ctx, stream, &relaypb.Subscription{VolumeId: r.config.VolumeID, AcceptsDeltas: true, AcceptsWithdrawals: true}, nil)
 }
 
 func (c *Client) subscribe(ctx context.Context, r *route, session *transport.Session, handler feed.PushHandler) error {
@@ -76,6 +76,17 @@ func (c *Client) subscribe(ctx context.Context, r *route, session *transport.Ses
 			continue
 		}
 		packID := string(push.Pack.Chunks[0].PackId)
+		endExpectation := func() {
+			if end, isExpected := expectations.Load(packID); isExpected {
+				end.(context.CancelFunc)()
+			}
+		}
+		if push.IsWithdrawn {
+			if endExpectation(); push.Pack.IsStored && push.Pack.IsFileUsed {
+				handler.Pull(push.Pack)
+			}
+			continue
+		}
 		if isNotice := len(body) == 0; isNotice {
 			noticeTime, preferred, release := time.Now(), c.preferred.Load(), handler.Expect(push.Pack)
 			expectation, end := cancelWhen(ctx, func() bool {
@@ -87,11 +98,6 @@ func (c *Client) subscribe(ctx context.Context, r *route, session *transport.Ses
 				release()
 			})
 			continue
-		}
-		endExpectation := func() {
-			if end, isExpected := expectations.Load(packID); isExpected {
-				end.(context.CancelFunc)()
-			}
 		}
 		if isAccepted := accepting.TryGo(func() error {
 			defer endExpectation()

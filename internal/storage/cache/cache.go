@@ -159,9 +159,12 @@ type Cache struct {
 	tasks       *platform.Group
 
 	uploadWindow, downloadWindow *priority.Window
-	spaceFreed, workAdded        *platform.Signal
-	isSyncNeeded, isEvictionDue  atomic.Bool
-	isLogSyncDue                 atomic.Bool
+	// receiveCount grows while bytes of any download arrive.
+	receiveCount                atomic.Int64
+	pulls                       pullQueue
+	spaceFreed, workAdded       *platform.Signal
+	isSyncNeeded, isEvictionDue atomic.Bool
+	isLogSyncDue                atomic.Bool
 	// isStreamingEnabled is set once Store is known to be the volume's.
 	isStreamingEnabled atomic.Bool
 	// hasDroppedItems is set once an item could not be cached.

@@ -75,7 +75,9 @@ func (f *flight) getChunk(key slab.Key) []byte {
 }
 
 func (c *Cache) newFlight() *flight {
-	return &flight{done: c.config.Runtime.NewEvent(), download: objectstore.NewDownload(), chunks: map[slab.Key][]byte{}}
+	download := objectstore.NewDownload()
+	download.SharedReceiveCount = &c.receiveCount
+	return &flight{done: c.config.Runtime.NewEvent(), download: download, chunks: map[slab.Key][]byte{}}
 }
 
 // finishFlight caches items before it unregisters keys, so that a reader finds one or the other.
@@ -139,6 +141,7 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 func (c *Cache) getObject(ctx context.Context, store objectstore.Store, key string, options objectstore.GetOptions, verify func(objectstore.Object) error) error {
 	backoff, startTime := platform.Backoff{Minimum: 10 * time.Millisecond, Maximum: maxBackoff}, c.config.Runtime.Now()
 	for attemptCount, corruptCount := 1, 0; ; attemptCount++ {
+		attemptTime, receiveCount := c.config.Runtime.Now(), c.receiveCount.Load()
 		attemptCtx, cancel := objectstore.WithStallTimeout(ctx, c.config.Runtime, transferTimeout)
 		object, err := store.Get(attemptCtx, key, options)
 		cancel()
@@ -151,6 +154,9 @@ func (c *Cache) getObject(ctx context.Context, store objectstore.Store, key stri
 			corruptCount++
 		}
 		timeout := retryTimeout
+		if c.config.Runtime.Now().Sub(attemptTime) >= stallSilence && c.receiveCount.Load() != receiveCount {
+			timeout = transferTimeout // On a full link, the other downloads can starve one connection.
+		}
 		if errors.Is(err, objectstore.ErrThrottled) {
 			timeout = throttledRetryTimeout
 			c.throttleTime.Store(new(c.config.Runtime.Now()))

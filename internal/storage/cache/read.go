@@ -88,7 +88,9 @@ func (c *Cache) readView(ctx context.Context, v *view, buffer []byte, offset int
 	}
 	var flights []*flight
 	if len(missing) > 0 {
-		flights = c.requestChunks(v, missing, v.requestedBytes.Load(), nil, isSpeculation(ctx))
+		// A prefetch of the content does not lower the priority of its reader.
+		workBytes := min(v.requestedBytes.Load(), v.missedBytes.Add(int64(len(buffer)))-int64(len(buffer)))
+		flights = c.requestChunks(v, missing, workBytes, nil, isSpeculation(ctx))
 	}
 	c.advanceReadAhead(v, offset, end, len(missing) > 0 && !getReader(ctx).IsReadingHeader(), isSpeculation(ctx))
 	for position, index := range missing {
@@ -157,10 +159,11 @@ func (v *view) findBatchEnd(first, limit int, requestBytes int64) int {
 
 // prefetchChunks requests the uncached chunks from first to end, as bulk traffic.
 func (c *Cache) prefetchChunks(ctx context.Context, v *view, first, end int, remainingBytes int64) ([]*flight, error) {
+	isCached := func(index int) bool { return c.items.Contains(v.getChunkKey(index)) }
 	var missing []int
 	size := int64(0)
 	for index := first; index < end; index++ {
-		if !v.isInline(index) && !c.items.Contains(v.getChunkKey(index)) {
+		if !v.isInline(index) && !isCached(index) {
 			missing, size = append(missing, index), size+getCostBytes(v.chunks[index])
 		}
 	}
@@ -173,6 +176,7 @@ func (c *Cache) prefetchChunks(ctx context.Context, v *view, first, end int, rem
 	if err := c.downloadWindow.Acquire(ctx, size, remainingBytes); err != nil {
 		return nil, err
 	}
+	missing = slices.DeleteFunc(missing, isCached) // Reads and pushes have gone on during the wait.
 	return c.requestChunks(v, missing, priority.GetWorkBytes(ctx), &size, isSpeculation(ctx)), nil
 }
 

@@ -27,8 +27,10 @@ const maxAdoptedBytes = 5 << 40
 type view struct {
 	// requestedBytes have been downloaded for it. The more that is, the more its readers yield the link.
 	requestedBytes atomic.Int64
-	key            slab.Key
-	manifest       *record.Manifest
+	// missedBytes is the size of the reads that have waited for a download.
+	missedBytes atomic.Int64
+	key         slab.Key
+	manifest    *record.Manifest
 	// location is the entry object that the manifest came from, or nil if that is unknown.
 	location *record.Location
 	// fetchEpoch is one more than Cache.holdEpoch before the manifest was fetched, or 0 if this process did not.

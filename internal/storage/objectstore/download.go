@@ -30,6 +30,8 @@ type Download struct {
 	hasFailed   atomic.Bool
 	// receiveCount counts the calls of ReportReceived.
 	receiveCount atomic.Int64
+	// SharedReceiveCount, if not nil, counts them too. It is set before the first attempt.
+	SharedReceiveCount *atomic.Int64
 }
 
 // NewDownload returns a Download in the background.
@@ -68,7 +70,9 @@ func (d *Download) HasFailed() bool { return d.hasFailed.Load() }
 // ReportReceived tells the Download of ctx, if it has one, that bytes of a response have arrived.
 func ReportReceived(ctx context.Context) {
 	if download := getDownload(ctx); download != nil {
-		download.receiveCount.Add(1)
+		if download.receiveCount.Add(1); download.SharedReceiveCount != nil {
+			download.SharedReceiveCount.Add(1)
+		}
 	}
 }
 

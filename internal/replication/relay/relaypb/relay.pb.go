@@ -286,8 +286,10 @@ type Subscription struct {
 	VolumeId uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	// The gateway takes the delta of a pack in place of its bytes.
 	AcceptsDeltas bool `protobuf:"varint,2,opt,name=accepts_deltas,json=acceptsDeltas,proto3" json:"accepts_deltas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The gateway knows Push.is_withdrawn.
+	AcceptsWithdrawals bool `protobuf:"varint,20,opt,name=accepts_withdrawals,json=acceptsWithdrawals,proto3" json:"accepts_withdrawals,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
@@ -334,6 +336,13 @@ func (x *Subscription) GetAcceptsDeltas() bool {
 	return false
 }
 
+func (x *Subscription) GetAcceptsWithdrawals() bool {
+	if x != nil {
+		return x.AcceptsWithdrawals
+	}
+	return false
+}
+
 // Push is a relay's message on that stream. One has the route. Each pack has two: a notice, and one
 // that the pack's bytes follow.
 type Push struct {
@@ -343,6 +352,9 @@ type Push struct {
 	Entry *feedpb.Delivery       `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	// With route: the relay knows Request.is_delta_put.
 	AcceptsDeltas bool `protobuf:"varint,4,opt,name=accepts_deltas,json=acceptsDeltas,proto3" json:"accepts_deltas,omitempty"`
+	// The bytes of pack will not be pushed, because the link cannot take them in time. If the pack is stored and its
+	// file is used, the gateway fetches it. A notice may precede this.
+	IsWithdrawn   bool `protobuf:"varint,20,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +413,13 @@ func (x *Push) GetEntry() *feedpb.Delivery {
 func (x *Push) GetAcceptsDeltas() bool {
 	if x != nil {
 		return x.AcceptsDeltas
+	}
+	return false
+}
+
+func (x *Push) GetIsWithdrawn() bool {
+	if x != nil {
+		return x.IsWithdrawn
 	}
 	return false
 }
@@ -650,15 +669,17 @@ const file_relay_proto_rawDesc = "" +
 	"\tSTATUS_OK\x10\x01\x12\x14\n" +
 	"\x10STATUS_NOT_FOUND\x10\x02\x12\x1e\n" +
 	"\x1aSTATUS_PRECONDITION_FAILED\x10\x03\x12\x13\n" +
-	"\x0fSTATUS_DECLINED\x10\x04\"R\n" +
+	"\x0fSTATUS_DECLINED\x10\x04\"\x83\x01\n" +
 	"\fSubscription\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12%\n" +
-	"\x0eaccepts_deltas\x18\x02 \x01(\bR\racceptsDeltas\"\xab\x01\n" +
+	"\x0eaccepts_deltas\x18\x02 \x01(\bR\racceptsDeltas\x12/\n" +
+	"\x13accepts_withdrawals\x18\x14 \x01(\bR\x12acceptsWithdrawals\"\xce\x01\n" +
 	"\x04Push\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.sitefs.feed.RouteR\x05route\x12%\n" +
 	"\x04pack\x18\x02 \x01(\v2\x11.sitefs.feed.PackR\x04pack\x12+\n" +
 	"\x05entry\x18\x03 \x01(\v2\x15.sitefs.feed.DeliveryR\x05entry\x12%\n" +
-	"\x0eaccepts_deltas\x18\x04 \x01(\bR\racceptsDeltas\"\x81\x02\n" +
+	"\x0eaccepts_deltas\x18\x04 \x01(\bR\racceptsDeltas\x12!\n" +
+	"\fis_withdrawn\x18\x14 \x01(\bR\visWithdrawn\"\x81\x02\n" +
 	"\vPeerRequest\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\x06R\arelayId\x12\"\n" +
 	"\fread_pack_id\x18\x02 \x01(\fH\x00R\n" +
