@@ -30,14 +30,21 @@ type Successor struct {
 // yet. At each name it returns the current file, and the last state of each that was deleted or replaced.
 func (r *Reader) ListSuccessors(ctx context.Context, version Version) ([]Successor, error) {
 	search := successorSearch{Reader: r, hasFile: map[namespace.Key]bool{}, start: version}
-	_, err := search.visitName(ctx, version.getKey(), version.Time)
-	if err == nil {
-		err = search.visitDocument(ctx, version)
-	}
-	if err == nil {
-		err = search.addInheritedState(version)
-	}
+	err := search.visitAll(ctx)
 	return search.successors, err
+}
+
+func (s *successorSearch) visitAll(ctx context.Context) error {
+	_, err := s.visitName(ctx, s.start.getKey(), s.start.Time)
+	ownNameCount, ownCount := len(s.hasFile), len(s.successors)
+	if err == nil {
+		err = s.visitDocument(ctx, s.start)
+	}
+	if err != nil {
+		return err
+	}
+	s.lacksDocument = len(s.hasFile) > ownNameCount && !slices.ContainsFunc(s.successors[ownCount:], s.isStartDocument)
+	return s.addInheritedState(s.start)
 }
 
 // addInheritedState adds, as the oldest successor, what version inherited when it was replaced, if it stores no descriptor
@@ -159,6 +166,10 @@ type successorSearch struct {
 	lastRename *record.Version
 	// hasFile holds the result of visitName for each visited name.
 	hasFile map[namespace.Key]bool
+	// readsOnlyHeads omits the earlier versions of each name, which are in the store.
+	readsOnlyHeads bool
+	// lacksDocument means that visitDocument has found only other files at the names that it has visited.
+	lacksDocument bool
 }
 
 // visitName adds the successors among the versions of key from since on, and reports whether there are any.
@@ -179,12 +190,12 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 	}); err != nil {
 		return false, err
 	}
-	timeline, err := s.readNameTimeline(ctx, key, since)
+	stored, err := s.readVersions(ctx, key, since)
 	if err != nil {
 		return false, err
 	}
 	var versions []*record.Version // Oldest first.
-	for index, version := range slices.Backward(timeline.Versions) {
+	for index, version := range slices.Backward(stored) {
 		if index == 0 || !version.Time.Before(since) {
 			versions = append(versions, version.Version)
 		}

@@ -1,6 +1,7 @@
 package portal
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -55,7 +56,7 @@ func (r *userRequest) mayReadNode(path string, node replica.Node) bool {
 }
 
 // mayReadLastState reports whether the last ACL of the file of version, a save or delete in directoryID, lets the user read it.
-// A deleted file also needs mayListFormerDirectory.
+// A deleted file also needs mayListFormerDirectory and mayReadDeleted.
 func (r *userRequest) mayReadLastState(path string, directoryID uint64, version *record.Version) bool {
 	var info vfs.Info
 	err := r.site.Replica.Read(func(view *replica.View) (err error) {
@@ -63,7 +64,21 @@ func (r *userRequest) mayReadLastState(path string, directoryID uint64, version 
 		return err
 	})
 	return err == nil && r.access.ComputeAccess(r.token, path, &info)&security.FileReadData != 0 &&
-		(!version.IsTombstone || isMoved(version) || r.mayListFormerDirectory(getParent(path), directoryID))
+		(!version.IsTombstone || isMoved(version) || r.mayListFormerDirectory(getParent(path), directoryID) && r.mayReadDeleted(path, directoryID, version))
+}
+
+// mayReadDeleted applies the limits of history to the file that tombstone has deleted. Among them is the ACL of the
+// document whose backup or conflict copy it was.
+func (r *userRequest) mayReadDeleted(path string, directoryID uint64, tombstone *record.Version) bool {
+	ctx, cancel := context.WithTimeout(r.ctx, searchTimeout)
+	defer cancel()
+	if !r.site.Monitor.IsReachable() { // What needs the store is then hidden without a wait.
+		cancel()
+	}
+	descriptors, err := r.site.History.ListDeletedLimits(ctx, directoryID, tombstone)
+	return err == nil && !slices.ContainsFunc(descriptors, func(descriptor []byte) bool {
+		return r.access.ComputeAccess(r.token, path, &vfs.Info{SecurityDescriptor: descriptor})&security.FileReadData == 0
+	})
 }
 
 // mayListFormerDirectory reports whether the user may see what was deleted in directoryID, which has or had path.
@@ -74,7 +89,7 @@ func (r *userRequest) mayListFormerDirectory(path string, directoryID uint64) bo
 	})
 }
 
-// mayReadName reports whether the user may read what has path, or what last had it. It does not use the store.
+// mayReadName reports whether the user may read what has path, or what last had it.
 func (r *userRequest) mayReadName(path string) bool {
 	var key namespace.Key
 	var node replica.Node

@@ -76,7 +76,8 @@ func (r *userRequest) searchFiles(rootPaths []string, data *searchPage) error {
 	}
 	words := strings.Fields(namespace.FoldName(strings.NewReplacer(`\`, "/", "*", " ").Replace(data.Query)))
 	isSearched := map[string]bool{}
-	for deadline := time.Now().Add(searchTimeout); len(queue) > 0 && r.ctx.Err() == nil; queue = queue[1:] {
+	deadline := time.Now().Add(searchTimeout)
+	for ; len(queue) > 0 && r.ctx.Err() == nil; queue = queue[1:] {
 		if data.IsIncomplete = time.Now().After(deadline) || len(data.Rows) >= maxMatchCount; data.IsIncomplete {
 			break
 		}
@@ -103,6 +104,9 @@ func (r *userRequest) searchFiles(rootPaths []string, data *searchPage) error {
 			}
 			childPath := "/" + searchedPath + namespace.FoldName(namespace.ParseVariantName(child.Files[0].Version.Name))
 			if !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(childPath, word) }) {
+				if data.IsIncomplete = time.Now().After(deadline); data.IsIncomplete { // A deleted file can need the store.
+					return nil
+				}
 				r.addMatch(data, directory.path, child)
 			}
 		}

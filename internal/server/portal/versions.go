@@ -59,7 +59,7 @@ func (r *userRequest) listVersions(storedPath string) (rows []versionRow, _ page
 		}
 		row := versionRow{Version: version.Version, IsCurrent: version.ID == newestID && !version.IsDeleted}
 		for _, otherPath := range []*string{&row.RenamedTo, &row.FormerPath} {
-			if *otherPath != "" && !r.mayDiscoverPath(*otherPath) {
+			if *otherPath != "" && (!r.mayDiscoverPath(*otherPath) || !r.mayReadName(*otherPath)) {
 				*otherPath = ""
 			}
 		}

@@ -1,0 +1,41 @@
+# A bucket that goes back: restores and rollbacks
+
+A model tester found two silent failures at 5c889882. A restore from the backup lost 240 of 240 later saves, while `verify` and every health check passed.
+And running gateways appended beyond a rolled-back feed, 40 batches in the regression script, and stayed healthy until a new gateway failed to start.
+Neither change below keeps the lost saves. That needs gateways to retain the feed.
+
+## Noticing a rollback
+
+A follower checked its cursor only at its start. After that, the 404 behind a lost batch looked like the end of the feed.
+
+| Option | Result |
+|---|---|
+| Exit, as at the start | Not built. Every office would lose its share, no webhook would fire, and a failback could not heal it. The process now holds its appends as in an outage |
+| Read the predecessor with each append | Not built. It is exact, but puts a second request on the path of each save |
+| Read the cursor periodically | Not enough. Once anybody has appended beyond the gap, everyone's cursor exists. Without the listing, `TestBusySitesStopSoonAfterRollbackWithoutOutage` fails |
+| Also list the batches since the last check, at most 256 | Kept. Only sequencers, and gateways without a healthy one, list periodically, so an office with a sequencer pays two reads in 40 s |
+| Check after the end lease's listing | The slowest save on a store with a 2 s round trip went from 24.3 s to a median of 30.5 s and up to 35.3 s (25 runs), over its test's limit of 28 s |
+| Check beside that listing, and again if an outage intervened | Kept: 22.0 s (20 runs) |
+
+- A sequencer that starts after the rollback sees an intact feed. So a gateway uses a sequencer only once that has reached the position which the gateway had when it dialed.
+- A damaged batch is no rollback, nor is a snapshot's cursor checked: `verify --repair` writes a snapshot to pass such a batch, and needs appends for that.
+- A hold starts the checks of packs, since an unstored save's packs may have gone with the batches.
+- The idle poll went from 1.1 to 1.15 s, to stay under one request a second.
+- A standby sequencer that was one batch behind refilled the lost sequence in the 100 ms after the active one had noticed, and then exited with a broken chain. It now checks as soon as a gateway reports a batch that it cannot read, and holds instead of exiting.
+  The refill can still happen in that window. Delaying its appends for a gateway's position was rejected: one gateway that is ahead would stop all.
+
+`TestBusyDirectoryStaysFresh` failed once with the serial check (67 s, limit 60 s). In 30 runs each, its worst age was 45 s before, 55 s with the serial check, and 45 s with the final one.
+
+## Naming what a restore loses
+
+Only a gateway's index knows those changes, and the manual said to discard it. `rebuild-index` now loads the bucket's index and joins the two in key order.
+
+- **Which side is newer?** Another office may already have saved on the restored bucket, so neither times nor generations tell. A first pass finds the highest sequence of a row that is equal in both.
+  The feeds agree up to it, and a differing entry beyond it is lost. A save just before the backup that was replaced after the restore can be named needlessly; none is missed.
+  The change log would be exact, but reaches back only to the last snapshot.
+- **An unreachable store** used to be allowed. That would be a silent route, so it now needs `--no-compare`.
+- **The ordinary rebuild** costs three requests more. The comparison runs only if the bucket lacks the cursor, and not for a batch that a fork's repair has displaced.
+- **Root** would leave files in the state directory that the gateway cannot open, so the command becomes that directory's owner once it has its credentials.
+
+With 5 million generated files and 200,000 later saves, the command took 29 s, 38 CPU-seconds and 1.2 GiB, at Go's memory limit (one run, three cores of a machine with a load average of 130).
+Its work is linear and its memory bounded, so 55 million files would take about 5 minutes (calculated), plus the copies.
