@@ -50,6 +50,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Import](import.md)
 - [Migration from a file server](migration.md)
 - [Damage, repair and copies of the bucket](damage.md)
+- [A bucket that goes back: restores and rollbacks](rollback.md)
 
 ## Between offices
 
