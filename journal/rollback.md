@@ -34,7 +34,8 @@ Only a gateway's index knows those changes, and the manual said to discard it. `
   The feeds agree up to it, and a differing entry beyond it is lost. A save just before the backup that was replaced after the restore can be named needlessly; none is missed.
   The change log would be exact, but reaches back only to the last snapshot.
 - **An unreachable store** used to be allowed. That would be a silent route, so it now needs `--no-compare`.
-- **The ordinary rebuild** costs three requests more. The comparison runs only if the bucket lacks the cursor, and not for a batch that a fork's repair has displaced.
+- **The ordinary rebuild** costs three requests more. The comparison runs only if the bucket lacks the cursor, and not for batches that a fork's repair has displaced.
+  Those must lead back to the feed by their hashes: at first only the cursor's own batch was looked for, which hid a gap before it.
 - **Root** would leave files in the state directory that the gateway cannot open, so the command becomes that directory's owner once it has its credentials.
 
 With 5 million generated files and 200,000 later saves, the command took 29 s, 38 CPU-seconds and 1.2 GiB, at Go's memory limit (one run, three cores of a machine with a load average of 130).
