@@ -7,7 +7,6 @@ import (
 
 	"sitefs/internal/filesystem/byterange"
 	"sitefs/internal/filesystem/conflict"
-	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/filesystem/staleness"
 	"sitefs/internal/filesystem/statecodec"
 )
@@ -122,6 +121,6 @@ func (s *session) refuseSkippedWritesOfSave() {
 		s.refusalErr = ErrIncompleteSave
 	}
 	for _, r := range evidence.skipped {
-		s.state.RefuseWrite(openfile.Range{Start: r.Start, End: r.End})
+		s.state.RefuseWrite(r)
 	}
 }
