@@ -13,7 +13,7 @@ import (
 )
 
 // These limit the other files that count as bases of a temporary file, since the manifest of each is loaded. The cache
-// finds a base that has been read here by its content, so they matter only for one that has not.
+// finds a base that has been read here by its content, unless it is imported.
 const (
 	maxExaminedNameCount = 2000
 	maxSiblingBaseCount  = 32
@@ -49,7 +49,7 @@ func (v *Volume) newBaseLister(file *node) cache.BaseLister {
 			v.config.Replica.PreloadChildren(listedID, "", maxExaminedNameCount)
 			err = v.readIn(listedID, func(view *replica.View) error {
 				siblings, err := view.List(listedID, "", maxExaminedNameCount)
-				bases = append(bases, selectSiblingBases(siblings, name)...)
+				bases = append(bases, v.selectSiblingBases(siblings, name)...)
 				return err
 			})
 		}
@@ -57,21 +57,24 @@ func (v *Volume) newBaseLister(file *node) cache.BaseLister {
 	}
 }
 
-// selectSiblingBases prefers the large files whose name, without its extension, is part of foldedName, and then the newest.
-func selectSiblingBases(siblings []replica.Node, foldedName string) (bases []*record.Content) {
-	var similar, others []*record.Version
+// selectSiblingBases prefers the large files whose name, without its extension, is part of foldedName, then the
+// imported ones that have been read here, and then the newest.
+func (v *Volume) selectSiblingBases(siblings []replica.Node, foldedName string) (bases []*record.Content) {
+	var similar, imported, others []*record.Version
 	for _, sibling := range siblings {
 		if version := sibling.Version; version.GetContent().GetSize() <= cache.DefaultInlineBytes {
 			continue
 		} else if stem := namespace.FoldName(strings.TrimSuffix(version.Name, path.Ext(version.Name))); strings.Contains(foldedName, stem) {
 			similar = append(similar, version)
+		} else if v.config.Cache.HasAdoptedStart(version.Content) {
+			imported = append(imported, version)
 		} else {
 			others = append(others, version)
 		}
 	}
 	slices.SortStableFunc(others, func(first, second *record.Version) int { return cmp.Compare(second.SaveTime, first.SaveTime) })
 	var totalBytes int64
-	for _, version := range append(similar, others...) {
+	for _, version := range slices.Concat(similar, imported, others) {
 		if len(bases) < maxSiblingBaseCount && totalBytes+version.Content.Size <= maxSiblingBaseBytes {
 			bases, totalBytes = append(bases, version.Content), totalBytes+version.Content.Size
 		}

@@ -30,7 +30,7 @@ func (d putDelta) decodeBase() (*record.Content, error) {
 	}
 	base := cmp.Or(d.base, header.Parent.GetContent())
 	if !delta.IsBase(base) {
-		return nil, fmt.Errorf("the base of a delta is not in an entry object: %w", record.ErrCorrupt)
+		return nil, fmt.Errorf("the base of a delta is not a small stored content: %w", record.ErrCorrupt)
 	}
 	return base, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"sitefs/internal/storage/cache/lru"
 	"sitefs/internal/storage/delta"
+	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
 
@@ -58,6 +59,13 @@ func (r *recentContents) readContent(hash []byte) []byte {
 func (s *Sequencer) readDeltaBase(ctx context.Context, content *record.Content) ([]byte, error) {
 	if base := s.recentContents.readContent(content.Hash); base != nil {
 		return base, nil
+	}
+	if location := content.Location; location.IsAdopted {
+		if s.adoptedObjects == nil {
+			return nil, fmt.Errorf("the base of a delta is the imported object %q, which this sequencer cannot read", location.Key)
+		}
+		object, err := s.adoptedObjects.get(ctx, location.Key, objectstore.GetOptions{VersionID: location.VersionId, Length: content.Size})
+		return object.Body, err // The hash of the decoded object covers it.
 	}
 	_, source, payload, err := s.readEntryObject(ctx, content.Location.Key, content.Location.VersionId)
 	if err != nil {

@@ -24,6 +24,8 @@ const (
 type SequencerConfig struct {
 	Runtime platform.Runtime
 	Store   objectstore.Store
+	// Bucket, if set, is not under the sitefs prefix. It serves the imported bases of deltas.
+	Bucket objectstore.Store
 	// VolumeID, if set, makes the sequencer refuse the gateways of other volumes.
 	VolumeID uint64
 	// Relays, if set, push packs and confirm them.
@@ -41,6 +43,8 @@ type Sequencer struct {
 	appender       *appender
 	counters       sequencerCounters
 	recentContents *recentContents
+	// adoptedObjects is nil without SequencerConfig.Bucket.
+	adoptedObjects *bucket
 	// subscribed is broadcast when a gateway subscribes.
 	subscribed *platform.Signal
 
@@ -65,6 +69,9 @@ func NewSequencer(config SequencerConfig) *Sequencer {
 		puts:           recentMap[putID, *sharedPut]{capacity: recentIntentCapacity},
 		earlyOutcomes:  recentMap[namespace.Key, earlyOutcome]{capacity: maxQueuedEarlyOutcomes},
 		recentContents: newRecentContents(),
+	}
+	if config.Bucket != nil {
+		s.adoptedObjects = newBucket(config.Runtime, config.Bucket, config.Logger, config.Tuning, getSequencerPolicy())
 	}
 	s.appender = newAppender(newLog(b), s)
 	s.appender.guard = newRollbackGuard(s.appender.Log, config.VolumeID, s.appender.getHead)

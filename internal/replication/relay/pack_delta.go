@@ -1,13 +1,9 @@
 package relay
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +14,6 @@ import (
 	"sitefs/internal/replication/feed/feedpb"
 	"sitefs/internal/replication/relay/relaypb"
 	"sitefs/internal/replication/transport"
-	"sitefs/internal/storage/cache/chunker"
 	"sitefs/internal/storage/cache/packdelta"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
@@ -31,8 +26,6 @@ import (
 const (
 	// maxRebuildBytes bounds the packdelta.Pack.WorkBytes of the packs that a relay rebuilds at once.
 	maxRebuildBytes = 2 * packdelta.MaxWorkBytes
-	// Bases that are at most maxBaseGapBytes apart in one pack share a GET.
-	maxBaseGapBytes = 64 << 10
 	// One rebuild has at most maxBaseReadCount GETs and maxRebuildTaskCount processors at once.
 	maxBaseReadCount, maxRebuildTaskCount = 32, 4
 	// packRetryInterval separates the reads of a pushed pack that is not stored yet.
@@ -84,7 +77,7 @@ func (s *Server) rebuildPack(ctx context.Context, parsed *packdelta.Pack) ([]byt
 		return nil, err
 	}
 	defer s.rebuilding.Release(parsed.WorkBytes())
-	decoders, err := s.readBases(ctx, parsed.Bases())
+	decoders, err := s.readBases(ctx, parsed)
 	if err != nil {
 		return nil, err
 	}
@@ -101,57 +94,6 @@ func (s *Server) rebuildPack(ctx context.Context, parsed *packdelta.Pack) ([]byt
 		return nil, err
 	}
 	return parsed.JoinChunks(storedChunks)
-}
-
-// readBases returns a function for each of bases that gives its verified bytes.
-func (s *Server) readBases(ctx context.Context, bases []*record.Chunk) (map[*record.Chunk]func() ([]byte, error), error) {
-	var mu sync.Mutex
-	decoders := map[*record.Chunk]func() ([]byte, error){}
-	reading, ctx := errgroup.WithContext(ctx)
-	reading.SetLimit(maxBaseReadCount)
-	for _, group := range groupAdjacentChunks(bases) {
-		reading.Go(func() error {
-			body, offset, err := s.readAdjacentChunks(ctx, group)
-			if err != nil {
-				return fmt.Errorf("read the bases in pack %x: %w", group[0].PackId, err)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			for _, base := range group {
-				decoders[base] = sync.OnceValues(func() ([]byte, error) { return chunker.DecodeChunk(body, offset, base) })
-			}
-			return nil
-		})
-	}
-	return decoders, reading.Wait()
-}
-
-// readAdjacentChunks returns a part of the pack of chunks that has them all, and its offset.
-func (s *Server) readAdjacentChunks(ctx context.Context, chunks []*record.Chunk) (body []byte, offset int64, err error) {
-	first, last := chunks[0], chunks[len(chunks)-1]
-	key := s.formatPackKey(first.PackId)
-	if body := s.recentPacks.findPack(key); body != nil {
-		return body, 0, nil
-	}
-	object, err := s.execute(ctx, &relaypb.Request{
-		VolumeId: s.VolumeID, Key: key, Offset: first.Offset, Length: last.Offset + last.StoredSize - first.Offset,
-		MaxStoreSilenceNanoseconds: int64(maxStoreSilence),
-	}, nil)
-	return object.Body, first.Offset, err
-}
-
-// groupAdjacentChunks returns the chunks of each GET, ordered by offset.
-func groupAdjacentChunks(chunks []*record.Chunk) (groups [][]*record.Chunk) {
-	var previous *record.Chunk
-	for _, chunk := range slices.SortedFunc(slices.Values(chunks), func(first, second *record.Chunk) int {
-		return cmp.Or(bytes.Compare(first.PackId, second.PackId), cmp.Compare(first.Offset, second.Offset))
-	}) {
-		if previous == nil || !bytes.Equal(previous.PackId, chunk.PackId) || chunk.Offset-previous.Offset-previous.StoredSize > maxBaseGapBytes {
-			groups = append(groups, nil)
-		}
-		groups[len(groups)-1], previous = append(groups[len(groups)-1], chunk), chunk
-	}
-	return groups
 }
 
 // acceptPushedPack passes body to handler. If that is a delta whose bases the site lacks, it reads the whole pack,

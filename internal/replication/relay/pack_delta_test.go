@@ -19,6 +19,7 @@ import (
 	"sitefs/internal/replication/relay/relaypb"
 	"sitefs/internal/storage/cache/chunker"
 	"sitefs/internal/storage/cache/packdelta"
+	"sitefs/internal/storage/cache/packdelta/deltapb"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/objectstore/memstore"
 	"sitefs/internal/storage/record"
@@ -28,6 +29,11 @@ const testBaseKey = testPrefix + "packs/02"
 
 // generateEditedPack returns the pack for testBaseKey, and the one for testPackKey with its delta.
 func generateEditedPack() (base, edited, encoded []byte) {
+	return generatePackWithBase(func(*packdelta.Window) {})
+}
+
+// generatePackWithBase is generateEditedPack with the base that locateBase makes of the window.
+func generatePackWithBase(locateBase func(*packdelta.Window)) (base, edited, encoded []byte) {
 	addChunk := func(packID, data []byte) ([]byte, *record.Chunk) {
 		sum := sha256.Sum256(data)
 		chunk := &record.Chunk{Hash: sum[:], Size: int64(len(data)), PackId: packID}
@@ -39,7 +45,9 @@ func generateEditedPack() (base, edited, encoded []byte) {
 	base, baseChunk := addChunk([]byte{2}, original)
 	edited, chunk := addChunk(testPackID, data)
 	var encoder packdelta.Encoder
-	encoder.AddChunk(chunk, data, packdelta.Window{Chunks: []*record.Chunk{baseChunk}, Data: original})
+	window := packdelta.Window{Chunks: []*record.Chunk{baseChunk}, Data: original}
+	locateBase(&window)
+	encoder.AddChunk(chunk, data, window)
 	return base, edited, encoder.Encode(edited, []*record.Chunk{chunk})
 }
 
@@ -173,4 +181,41 @@ func TestDeltaOfARecentPackNeedsNoReadOfIt(t *testing.T) {
 
 	_, err = server.execute(t.Context(), &relaypb.Request{Key: testBaseKey}, nil)
 	require.ErrorIs(t, err, objectstore.ErrNotFound, "a reader sees the bucket")
+}
+
+func TestRelayRebuildsAPackFromAnImportedOrInlineBase(t *testing.T) {
+	for _, isAdopted := range []bool{false, true} {
+		for _, fault := range []string{"none", "damaged base", "truncated base"} {
+			bucket := memstore.New(time.Now)
+			_, edited, encoded := generatePackWithBase(func(window *packdelta.Window) {
+				chunk, body := window.Chunks[0], slices.Clone(window.Data)
+				chunk.Offset = 0
+				location, key := &record.Location{Key: "plan.dwg", IsAdopted: true}, "plan.dwg"
+				if !isAdopted {
+					manifest := &record.Manifest{Chunks: []*record.Chunk{{Hash: chunk.Hash, Size: chunk.Size, StoredSize: chunk.Size}}}
+					body = record.EncodeEntryObject(&record.EntryHeader{Head: &record.Version{}, Manifests: []*record.Manifest{manifest}}, body)
+					location, key = &record.Location{Key: "entries/01"}, testPrefix+"entries/01"
+				}
+				switch fault {
+				case "damaged base":
+					body[5000]++
+				case "truncated base":
+					body = body[:5000]
+				}
+				_, err := bucket.Put(t.Context(), key, body, ifAbsent)
+				require.NoError(t, err)
+				window.Object = &deltapb.BaseObject{PackId: chunk.PackId, Location: location}
+			})
+			server := NewServer(ServerConfig{Bucket: bucket, Prefix: testPrefix, Logger: slog.New(slog.DiscardHandler)})
+			_, err := server.executeDeltaPut(t.Context(), &relaypb.Request{Key: testPackKey}, encoded)
+			if fault != "none" {
+				require.ErrorIs(t, err, errDeclined, fault)
+				continue
+			}
+			require.NoError(t, err)
+			stored, err := bucket.Get(t.Context(), testPackKey, objectstore.GetOptions{})
+			require.NoError(t, err)
+			require.Equal(t, edited, stored.Body)
+		}
+	}
 }

@@ -50,7 +50,7 @@ func serveGateways(ctx context.Context, configuration *config.Config, isSequence
 	tasks := []func(context.Context) error{followRevocations}
 	if isSequencer {
 		relayServer.Sequencer = feed.NewSequencer(feed.SequencerConfig{
-			Runtime: platform.System{}, Store: store, VolumeID: volumeID, Relays: relayServer, Logger: logger, Tuning: configuration.Feed.Tuning,
+			Runtime: platform.System{}, Store: store, Bucket: bucket, VolumeID: volumeID, Relays: relayServer, Logger: logger, Tuning: configuration.Feed.Tuning,
 		})
 		tasks = append(tasks, relayServer.Sequencer.Run)
 	}

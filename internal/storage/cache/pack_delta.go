@@ -23,6 +23,8 @@ const (
 	minFarMissCount = 3
 	// maxDeltaBaseCount bounds the bases that one search tries.
 	maxDeltaBaseCount = 8
+	// A stream may have one imported base for each file that it could replace.
+	maxUnpackedBaseCount = 32
 )
 
 // deltaBase is a content that the new one may resemble.
@@ -30,15 +32,20 @@ type deltaBase struct {
 	*view
 	// shift is the offset in the base less that in the new content, where they last matched.
 	shift int64
+	// matchOffset is the offset in the new content of the last chunk that a search has matched.
+	matchOffset int64
 	// indexes has the index of each chunk. It is nil until it is needed.
 	indexes map[slab.Key]int
+	// unpacked is nil if the chunks are in packs.
+	unpacked *unpackedBase
 }
 
 // differ finds the bases of the new chunks of one content, which it gets in order.
 type differ struct {
 	cache *Cache
 	// bases has the last one that matched first.
-	bases []*deltaBase
+	bases         []*deltaBase
+	unpackedCount int
 	// missCount searches in a row have failed, and the next skipCount chunks get none.
 	missCount, skipCount int
 	hasMatched           bool
@@ -48,11 +55,14 @@ type differ struct {
 
 func (d *differ) addBases(views ...*view) {
 	for _, v := range views {
-		isRepeated := slices.ContainsFunc(d.bases, func(base *deltaBase) bool { return base.key == v.key })
-		if v.manifest.Adopted == nil && !isRepeated && len(d.bases) < maxDeltaBaseCount {
+		if v.manifest.Adopted == nil && !d.hasBase(v) && len(d.bases)-d.unpackedCount < maxDeltaBaseCount {
 			d.bases = append(d.bases, &deltaBase{view: v})
 		}
 	}
+}
+
+func (d *differ) hasBase(v *view) bool {
+	return slices.ContainsFunc(d.bases, func(base *deltaBase) bool { return base.key == v.key })
 }
 
 func (d *differ) addSources(set *sourceSet) {
@@ -70,6 +80,9 @@ func (d *differ) addChunk(target *pack, next piece) {
 	}
 	if next.offset != d.endOffset && next.previousHash != nil {
 		d.alignAfterChunk(slab.Key(next.previousHash), next.offset)
+	}
+	if first := d.bases[0]; first.unpacked != nil && d.missCount > 0 && (d.hasMatched || len(d.bases) == 1) && d.alignAtChunk(first, next) {
+		d.recordMatch(0)
 	}
 	if d.endOffset = next.offset + next.chunk.Size; d.skipCount > 0 {
 		d.skipCount--
@@ -136,7 +149,10 @@ func (d *differ) searchBase(target *pack, next piece, base *deltaBase, radius in
 	window := packdelta.Window{Data: buffer[:0], Offset: start - base.offsets[first]}
 	for index := first; index < end; index++ {
 		chunk, length := base.chunks[index], int64(len(window.Data))
-		if !base.isInline(index) && c.items.ReadAt(base.getChunkKey(index), buffer[length:][:chunk.Size], 0, slab.UseNone) {
+		if base.unpacked != nil {
+			chunk, window.Object = base.unpacked.locateChunk(chunk), base.unpacked.object
+		}
+		if len(chunk.PackId) > 0 && c.items.ReadAt(base.getChunkKey(index), buffer[length:][:chunk.Size], 0, slab.UseNone) {
 			window.Chunks, window.Data = append(window.Chunks, chunk), buffer[:length+chunk.Size]
 		} else if base.offsets[index+1] <= start {
 			window.Offset -= chunk.Size
@@ -148,6 +164,7 @@ func (d *differ) searchBase(target *pack, next piece, base *deltaBase, radius in
 	offset, isSimilar := target.delta.AddChunk(next.chunk, next.data, window)
 	if isSimilar {
 		base.shift += offset - window.Offset
+		base.matchOffset = next.offset
 	}
 	return isSimilar
 }

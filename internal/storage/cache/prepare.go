@@ -102,6 +102,7 @@ func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases bas
 		packs := c.newPackWriter(ctx, local)
 		packs.adoptStream(known)
 		packs.differ.addBases(bases.ordered...)
+		packs.differ.addUnpackedBases(bases.all...)
 		source.onHashed = func(chunks []*record.Chunk) {
 			bases.sources.findSources(chunks, known)
 			packs.differ.addSources(bases.sources)

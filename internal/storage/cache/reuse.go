@@ -19,6 +19,8 @@ import (
 
 // baseSet has the manifests of the stored contents that a local content is based on.
 type baseSet struct {
+	// all also has the bases whose chunks cannot be reused.
+	all []*record.Content
 	// views is keyed by the bases of extents. ordered has its values in a deterministic order.
 	views   map[*record.Content]*view
 	ordered []*view
@@ -45,7 +47,8 @@ func (c *Cache) loadBases(ctx context.Context, local *localContent, deltaBase *r
 	if isSpeculative {
 		bases.sources = c.newSourceSet(local)
 	}
-	for _, base := range append([]*record.Content{deltaBase}, local.extents.listBases()...) {
+	bases.all = append([]*record.Content{deltaBase}, local.extents.listBases()...)
+	for _, base := range bases.all {
 		stored := c.findStored(base)
 		if stored.GetSize() <= c.config.InlineBytes || stored.Location == nil || stored.Location.IsAdopted {
 			continue

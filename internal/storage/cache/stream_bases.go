@@ -43,6 +43,7 @@ func (c *Cache) omitBaseChunks(ctx context.Context, s *stream, draftChunks []*re
 	if err != nil {
 		return err
 	}
+	s.differ.addUnpackedBases(storedBases...)
 	for _, v := range views {
 		if v != nil {
 			s.addBase(v)

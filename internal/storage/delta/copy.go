@@ -7,9 +7,9 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// IsBase reports whether content, which may be nil, is small and in an entry object.
+// IsBase reports whether content, which may be nil, is small and stored.
 func IsBase(content *record.Content) bool {
-	return content.GetSize() > 0 && content.Size <= MaxContentBytes && content.Location != nil && !content.Location.IsAdopted
+	return content.GetSize() > 0 && content.Size <= MaxContentBytes && content.Location != nil
 }
 
 // HasInlineContent reports whether the payload of header is one small content.

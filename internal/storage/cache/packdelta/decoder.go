@@ -75,6 +75,16 @@ func (p *Pack) isValidPart(part *deltapb.Part, maxInstructionBytes int64) bool {
 // Bases returns the stored chunks that the delta refers to.
 func (p *Pack) Bases() []*record.Chunk { return p.message.Bases }
 
+// FindBaseObject returns the object that holds base, or nil if that is its pack.
+func (p *Pack) FindBaseObject(base *record.Chunk) *record.Location {
+	for _, object := range p.message.BaseObjects {
+		if bytes.Equal(object.PackId, base.PackId) {
+			return object.Location
+		}
+	}
+	return nil
+}
+
 // ChunkCount returns the number of chunks in the pack.
 func (p *Pack) ChunkCount() int { return len(p.message.Parts) }
 

@@ -36,9 +36,10 @@ var (
 
 // Window is stored content that a new chunk may resemble.
 type Window struct {
-	// Data is the concatenation of Chunks, which are in packs.
+	// Data is the concatenation of Chunks, which are in packs unless Object is set.
 	Chunks []*record.Chunk
 	Data   []byte
+	Object *deltapb.BaseObject
 	// Offset is where in Data the new chunk is expected to start.
 	Offset int64
 }
@@ -47,6 +48,7 @@ type Window struct {
 type Encoder struct {
 	parts        map[*record.Chunk]*deltapb.Part
 	bases        []*record.Chunk
+	baseObjects  []*deltapb.BaseObject
 	baseIndexes  map[string]uint32
 	instructions []byte
 	// baseBytes is the total size of bases, and partBytes that of parts.
@@ -68,6 +70,9 @@ func (e *Encoder) AddChunk(chunk *record.Chunk, data []byte, window Window) (off
 	longest := slices.MaxFunc(matches, func(first, second match) int { return cmp.Compare(first.length, second.length) })
 	if max(e.baseBytes+int64(len(window.Data)), e.partBytes+chunk.Size) <= MaxWorkBytes {
 		e.addPart(chunk, data, dropUnusedChunks(window.Chunks, matches), matches)
+		if window.Object != nil && !slices.Contains(e.baseObjects, window.Object) {
+			e.baseObjects = append(e.baseObjects, window.Object)
+		}
 	}
 	return int64(longest.sourceOffset - longest.targetOffset), true
 }
@@ -114,7 +119,7 @@ func (e *Encoder) Encode(object []byte, chunks []*record.Chunk) []byte {
 	if len(e.parts) == 0 {
 		return nil
 	}
-	message := &deltapb.Pack{Header: object[:chunks[0].Offset], Bases: e.bases}
+	message := &deltapb.Pack{Header: object[:chunks[0].Offset], Bases: e.bases, BaseObjects: e.baseObjects}
 	for _, chunk := range chunks {
 		message.Parts = append(message.Parts, cmp.Or(e.parts[chunk], &deltapb.Part{Stored: object[chunk.Offset:][:chunk.StoredSize]}))
 	}

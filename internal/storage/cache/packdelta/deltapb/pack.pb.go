@@ -33,7 +33,8 @@ type Pack struct {
 	// One for each chunk of the pack, in order.
 	Parts []*Part `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
 	// A Zstandard frame of the instructions of all parts.
-	Instructions  []byte `protobuf:"bytes,5,opt,name=instructions,proto3" json:"instructions,omitempty"`
+	Instructions  []byte        `protobuf:"bytes,5,opt,name=instructions,proto3" json:"instructions,omitempty"`
+	BaseObjects   []*BaseObject `protobuf:"bytes,6,rep,name=base_objects,json=baseObjects,proto3" json:"base_objects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +104,67 @@ func (x *Pack) GetInstructions() []byte {
 	return nil
 }
 
+func (x *Pack) GetBaseObjects() []*BaseObject {
+	if x != nil {
+		return x.BaseObjects
+	}
+	return nil
+}
+
+// BaseObject holds bases that are in no pack: the inline chunks of an entry object, or the blocks of an adopted object.
+type BaseObject struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What those bases have as their pack ID.
+	PackId        []byte           `protobuf:"bytes,1,opt,name=pack_id,json=packId,proto3" json:"pack_id,omitempty"`
+	Location      *record.Location `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BaseObject) Reset() {
+	*x = BaseObject{}
+	mi := &file_pack_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BaseObject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BaseObject) ProtoMessage() {}
+
+func (x *BaseObject) ProtoReflect() protoreflect.Message {
+	mi := &file_pack_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BaseObject.ProtoReflect.Descriptor instead.
+func (*BaseObject) Descriptor() ([]byte, []int) {
+	return file_pack_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BaseObject) GetPackId() []byte {
+	if x != nil {
+		return x.PackId
+	}
+	return nil
+}
+
+func (x *BaseObject) GetLocation() *record.Location {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
 // Part is one chunk: its stored bytes, or instructions that produce it from the concatenation of some bases.
 type Part struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -116,7 +178,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_pack_proto_msgTypes[1]
+	mi := &file_pack_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -128,7 +190,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_pack_proto_msgTypes[1]
+	mi := &file_pack_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -141,7 +203,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_pack_proto_rawDescGZIP(), []int{1}
+	return file_pack_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Part) GetStored() []byte {
@@ -177,13 +239,18 @@ var File_pack_proto protoreflect.FileDescriptor
 const file_pack_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"pack.proto\x12\fsitefs.delta\x1a\ventry.proto\"\xac\x01\n" +
+	"pack.proto\x12\fsitefs.delta\x1a\ventry.proto\"\xe9\x01\n" +
 	"\x04Pack\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12*\n" +
 	"\x05bases\x18\x03 \x03(\v2\x14.sitefs.record.ChunkR\x05bases\x12(\n" +
 	"\x05parts\x18\x04 \x03(\v2\x12.sitefs.delta.PartR\x05parts\x12\"\n" +
-	"\finstructions\x18\x05 \x01(\fR\finstructions\"\x82\x01\n" +
+	"\finstructions\x18\x05 \x01(\fR\finstructions\x12;\n" +
+	"\fbase_objects\x18\x06 \x03(\v2\x18.sitefs.delta.BaseObjectR\vbaseObjects\"Z\n" +
+	"\n" +
+	"BaseObject\x12\x17\n" +
+	"\apack_id\x18\x01 \x01(\fR\x06packId\x123\n" +
+	"\blocation\x18\x02 \x01(\v2\x17.sitefs.record.LocationR\blocation\"\x82\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\fR\x06stored\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12!\n" +
@@ -202,20 +269,24 @@ func file_pack_proto_rawDescGZIP() []byte {
 	return file_pack_proto_rawDescData
 }
 
-var file_pack_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_pack_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_pack_proto_goTypes = []any{
-	(*Pack)(nil),         // 0: sitefs.delta.Pack
-	(*Part)(nil),         // 1: sitefs.delta.Part
-	(*record.Chunk)(nil), // 2: sitefs.record.Chunk
+	(*Pack)(nil),            // 0: sitefs.delta.Pack
+	(*BaseObject)(nil),      // 1: sitefs.delta.BaseObject
+	(*Part)(nil),            // 2: sitefs.delta.Part
+	(*record.Chunk)(nil),    // 3: sitefs.record.Chunk
+	(*record.Location)(nil), // 4: sitefs.record.Location
 }
 var file_pack_proto_depIdxs = []int32{
-	2, // 0: sitefs.delta.Pack.bases:type_name -> sitefs.record.Chunk
-	1, // 1: sitefs.delta.Pack.parts:type_name -> sitefs.delta.Part
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: sitefs.delta.Pack.bases:type_name -> sitefs.record.Chunk
+	2, // 1: sitefs.delta.Pack.parts:type_name -> sitefs.delta.Part
+	1, // 2: sitefs.delta.Pack.base_objects:type_name -> sitefs.delta.BaseObject
+	4, // 3: sitefs.delta.BaseObject.location:type_name -> sitefs.record.Location
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_pack_proto_init() }
@@ -229,7 +300,7 @@ func file_pack_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pack_proto_rawDesc), len(file_pack_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
