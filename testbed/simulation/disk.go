@@ -40,13 +40,18 @@ func (d disks) clone(s *simulation, isPowerLoss bool) disks {
 	return cloned
 }
 
+// waitForSync takes as long as a sync of the gateway's disk.
+func (g *gatewayMachine) waitForSync(owner *process) {
+	g.scheduler.Sleep(g.syncDelay + g.drawDuration(100*time.Microsecond, g.maxSyncDuration))
+	for g.isDiskStalled && !owner.isDead {
+		g.scheduler.Sleep(100 * time.Millisecond)
+	}
+}
+
 // onDiskOperation runs before each disk operation of a gateway's process.
 func (g *gatewayMachine) onDiskOperation(owner *process, isSync bool) error {
 	if isSync {
-		g.scheduler.Sleep(g.drawDuration(100*time.Microsecond, g.maxSyncDuration))
-	}
-	for isSync && g.isDiskStalled && !owner.isDead {
-		g.scheduler.Sleep(100 * time.Millisecond)
+		g.waitForSync(owner)
 	}
 	if owner.isDead {
 		return nil

@@ -26,6 +26,8 @@ type gatewayMachine struct {
 	suspectRequestCount       int
 	takeoverTime              time.Duration
 	isDiskFull, isDiskStalled bool
+	// syncDelay is added to each sync.
+	syncDelay time.Duration
 	// run is the body of each process, and onKilled, which may be nil, follows its death.
 	run      func(*process, site.Config) error
 	onKilled func()

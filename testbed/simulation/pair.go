@@ -14,6 +14,7 @@ import (
 	"sitefs/internal/storage/journal"
 	"sitefs/internal/storage/kv"
 	"sitefs/internal/storage/record"
+	"sitefs/internal/storage/syncprobe"
 )
 
 // officePair is an office with two members. To clients and checks, the office is one gatewayMachine whose
@@ -74,8 +75,15 @@ func (m *memberMachine) runMember(owner *process, config site.Config) (err error
 			office.checkDirectoryOrder()
 		}
 	}
+	syncMonitor := syncprobe.New(owner)
+	owner.Go(func() { // It bypasses onDiskOperation, so that crashes and failing syncs hit the member's own writes.
+		syncMonitor.Run(owner.runContext, func() error {
+			m.waitForSync(owner)
+			return nil
+		})
+	})
 	member, err := pair.Open(pair.Config{
-		Site: config, Member: m.name, Disk: config.Journal.Disk,
+		Site: config, Member: m.name, Disk: config.Journal.Disk, SyncMonitor: syncMonitor,
 		OpenState: func(directory string) (kv.Store, error) {
 			if directory == "." {
 				return state, nil

@@ -10,7 +10,9 @@ import (
 
 const (
 	// takeoverBound is how soon an office accepts saves again after one fault.
-	takeoverBound   = 5 * time.Second
+	takeoverBound = 5 * time.Second
+	// slowDiskBound is how soon saves no longer wait for a member's slow disk.
+	slowDiskBound   = 10 * time.Second
 	minStoreSilence = 1500 * time.Millisecond
 )
 
@@ -21,6 +23,7 @@ var memberFaults = []fault[*memberMachine]{
 	{"power loss", func(m *memberMachine) func() { return m.scheduleCrash(true) }},
 	{"failing sync", (*memberMachine).failSync},
 	{"stalled disk", (*memberMachine).stallDisk},
+	{"slow disk", (*memberMachine).slowDisk},
 	{"full disk", (*memberMachine).fillDisk},
 	{"lost index", (*memberMachine).loseIndex},
 	{"old or empty disk", (*memberMachine).replaceMemberDisk},
@@ -96,6 +99,11 @@ func (m *memberMachine) cutPower() func() {
 func (m *memberMachine) stallDisk() func() {
 	m.isDiskStalled = true
 	return func() { m.isDiskStalled = false }
+}
+
+func (m *memberMachine) slowDisk() func() {
+	m.syncDelay = m.drawDuration(150*time.Millisecond, 300*time.Millisecond)
+	return func() { m.syncDelay = 0 }
 }
 
 func (m *memberMachine) replaceMemberDisk() func() {

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"sitefs/internal/replication/pair"
 )
 
 // Each of these needs several faults in one order, which the random faults seldom give. Most leave the
 // verdict to the checks of reads and of the final state.
 var pairProbes = []func(user, remote *client) error{
-	probeForcedTakeover, probePausedPrimary, probeIsolatedPrimary, probeStaleStandby, probeOfficePowerLoss, probeResetLink, probeStaleEditor,
+	probeForcedTakeover, probePausedPrimary, probeIsolatedPrimary, probeStaleStandby, probeOfficePowerLoss, probeResetLink, probeStaleEditor, probeSlowDisk,
 }
 
 func (s *simulation) runPairProbe() error {
@@ -119,6 +121,28 @@ func probeStaleEditor(user, _ *client) error {
 		}
 		return editor, nil
 	})
+}
+
+// probeSlowDisk slows the disk of one member, which must leave the saves to the other. That one then loses power just
+// after a save, which the slow member lacks.
+func probeSlowDisk(user, _ *client) error {
+	p := user.pair
+	slow := drawElement(p.simulation, p.members[:]...)
+	p.scheduler.Sleep(takeoverBound) // Both members have measured their disks.
+	defer p.beginFault(slow.machine, slow.slowDisk)()
+	isExcluded := func() bool {
+		return slow.peer.term != nil && slow.member != nil && slow.member.GetStatus().Role == pair.RoleWaiting
+	}
+	if !p.waitUntil(slowDiskBound, isExcluded) {
+		return fmt.Errorf("saves wait for the slow disk of %s after %v", slow.name, slowDiskBound)
+	}
+	if p.waitUntil(slowDiskBound, func() bool { return !isExcluded() }) {
+		return fmt.Errorf("%s has rejoined with its slow disk", slow.name)
+	}
+	saved, err := user.saveProbedFile()
+	defer p.beginFault(slow.peer.machine, slow.peer.cutPower)()
+	p.waitUntil(4*takeoverBound, func() bool { return user.site != nil })
+	return errors.Join(err, user.checkNoOlderContent(saved))
 }
 
 // probeOfficePowerLoss cuts the power just after a save in an outage. The primary returns without its disk.

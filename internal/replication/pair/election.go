@@ -79,6 +79,8 @@ const (
 	actionAbort action = "abort"
 	// actionAbandon is actionAbort, and hands over without waiting for the site to close.
 	actionAbandon action = "abandon"
+	// actionDropStandby ends the session, as a failure of its link does.
+	actionDropStandby action = "drop the slow standby"
 	// actionRequireStandby makes syncs wait for the standby even after its session has ended.
 	actionRequireStandby action = "require the standby"
 	actionServeAlone     action = "serve alone"
@@ -141,6 +143,8 @@ type facts struct {
 	// diskStall is for how long the primary's disk has been in a sync that the standby's has finished.
 	diskStall     time.Duration
 	hasSyncFailed bool
+	// isDiskSlower says that the member's recent syncs were much slower than its peer's.
+	isDiskSlower bool
 	// isOutOfSpace says that the primary refuses clients until its disk has space.
 	isOutOfSpace bool
 	// isStopping follows actionStop and actionAbort. hasResigned says that no further sync will succeed, so the
@@ -264,6 +268,8 @@ func decideAsPrimary(f facts) action {
 		return actionStop
 	case hasLostStandby:
 		return decideWithoutStandby(f)
+	case f.synchronousSessionNumber != 0 && f.isSlowPeerExcluded() && f.storeSilence < storeTimeout && !f.isStopping:
+		return actionDropStandby
 	case !isStandbyRequired && f.synchronousSessionNumber != 0:
 		return actionRequireStandby
 	case f.mayLackPeerState && f.isPeerPassive() && history(own.History).mayDiscardCopy(f.peer):
@@ -280,6 +286,8 @@ func isStandbyPreferred(f facts) bool {
 		return false
 	case self.Copy.IsIndexBehind: // An earlier release compares its index only with this one.
 		return peer.AcceptsMerge
+	case f.isStandbyFaster():
+		return true
 	case self.StoreAccess == healthBad && peer.StoreAccess == healthGood:
 		return peer.DiskSpace != healthBad
 	}
@@ -543,7 +551,7 @@ func isPeerUnaccounted(f facts) bool {
 func needsSession(f facts) bool {
 	isPeerReady := f.getPeerRole() == RoleWaiting && !f.peer.IsLeaving && history(f.self.Copy.History).mayDiscardCopy(f.peer)
 	isRecoveryDue := f.self.RequiresPeerRecovery && f.peer.GetServesFileReads() && hasUndrainedCopy(f.peer)
-	return isPeerReady && !isRecoveryDue && f.self.Copy.Standing == standingSole && !f.isStopping
+	return isPeerReady && !isRecoveryDue && !f.isSlowPeerExcluded() && f.self.Copy.Standing == standingSole && !f.isStopping
 }
 
 // hasFollowedPrimary reports whether a candidate has everything that clients saw until moments ago.

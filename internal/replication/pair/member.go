@@ -24,6 +24,7 @@ import (
 	"sitefs/internal/storage/journal"
 	"sitefs/internal/storage/kv"
 	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/syncprobe"
 )
 
 // handoverTimeout is how long a member that is stopping waits for its peer to serve without it.
@@ -44,6 +45,8 @@ type Config struct {
 	Dial func(context.Context) (Conn, error)
 	// ProbesDisk makes the member check its disk while no client uses it.
 	ProbesDisk bool
+	// SyncMonitor, if not nil, measures Disk. The caller runs it.
+	SyncMonitor *syncprobe.Monitor
 	// IsShareClosed, if not nil, reports whether an administrator has closed the share of the current term. It must not block.
 	IsShareClosed func() bool
 	// IsOutOfSpace, if not nil, reports whether the site can neither work nor close until the disk has space. It must not block.
@@ -108,6 +111,9 @@ type Member struct {
 	storeAccess, diskSpace healthTracker
 	isLeaving              bool
 	failure                error
+	// compareDisks sets these. isDiskSlower is the last result of isMuchSlower.
+	slowDisk     slowDiskTracker
+	isDiskSlower bool
 }
 
 // Open reads or creates the member's state file. It does not use the network.
@@ -174,6 +180,7 @@ func (m *Member) runElection(ctx context.Context) {
 	for leaveDeadline, departureTime := time.Duration(0), time.Duration(0); ; {
 		changed := m.factsChanged.Next()
 		m.mu.Lock()
+		m.compareDisks()
 		f := m.gatherFacts()
 		m.storeAccess.recordHealth(classifyStoreAccess(f), f.now)
 		next := decideAction(f)
@@ -252,6 +259,8 @@ func (m *Member) startAction(next action, f facts) (finish func() error) {
 		if current.isAbandoned = true; m.outbound != nil {
 			m.outbound.close(ErrNotPrimary)
 		}
+	case actionDropStandby:
+		current.mirror.session.Load().link.close(errSlowStandby)
 	case actionRequireStandby:
 		return func() error { return m.requireStandby(current.mirror.session.Load()) }
 	case actionServeAlone:
@@ -279,7 +288,7 @@ func (m *Member) gatherFacts() facts {
 		record: m.record.value, isRecordSettled: m.record.value != nil && !m.record.hasOpenPut,
 		isForced: m.forceRequestCount > 0, hasFailed: m.failure != nil, storeSilence: m.getStoreSilence(),
 		hasPeerExited: m.peer.hasRefused && !m.peer.hasTimedOut, hasNamesake: m.peer.isNamesake, mayLackPeerState: m.state.MayLackPeerState,
-		hasAnnouncedOutage: m.peer.outageAnnouncedAt != 0 && m.peer.outageAnnouncedAt >= m.peer.confirmedAt,
+		hasAnnouncedOutage: m.peer.outageAnnouncedAt != 0 && m.peer.outageAnnouncedAt >= m.peer.confirmedAt, isDiskSlower: m.isDiskSlower,
 	}
 	if m.peer.heardAt > m.briefUncertaintyTime || min(f.peerSilence, f.storeSilence) >= uncertaintyTimeout {
 		m.briefUncertaintyTime = 0

@@ -32,6 +32,8 @@ type peerState struct {
 	// sent is the timestamp of announcement, and heardAt when it arrived.
 	sent    *pairpb.Timestamp
 	heardAt time.Duration
+	// syncLatency arrived with announcement.
+	syncLatency time.Duration
 	// confirmedAt is when this member sent the last heartbeat that the peer has echoed, or 0.
 	confirmedAt time.Duration
 	// outageAnnouncedAt is when this member sent the last heartbeat that said it lacks the store, or 0.
@@ -52,7 +54,7 @@ func (m *Member) getAnnouncement() *pairpb.Announcement {
 		SupportedFormatVersion: namespace.FormatVersion, Role: string(m.role), Copy: m.state.Copy,
 		IsLeaving: m.isLeaving, RequestsHandover: m.handoverRequestCount > 0, AcceptsMerge: true, LinksOldFiles: true, RecordsEndedSessions: true, HasUnmergedFiles: m.hasUnmergedFiles(),
 		StoreAccess: m.storeAccess.getStableHealth(m.getTime()), DiskSpace: m.diskSpace.getStableHealth(m.getTime()), HasCopyMarker: m.hasCopyMarker,
-		ServesFileReads: true, RequiresPeerRecovery: m.state.RequiresPeerRecovery,
+		ServesFileReads: true, RequiresPeerRecovery: m.state.RequiresPeerRecovery, HasSlowDisk: m.slowDisk.isSlow,
 	}
 	if m.role == RolePrimary {
 		announcement.UnprotectedReason = m.explainUnprotectedPrimary()
@@ -88,6 +90,7 @@ func (m *Member) sendHeartbeat(l *link) {
 	}
 	heartbeat := &pairpb.Heartbeat{
 		Announcement: announcement, Sent: &pairpb.Timestamp{ProcessId: m.processID, Nanoseconds: int64(m.lastHeartbeatTime)}, Echo: m.peer.sent,
+		SyncLatencyNanoseconds: int64(m.getAnnouncedSyncLatency()),
 	}
 	l.send(priorityControl, &pairpb.Header{Kind: pairpb.Header_KIND_HEARTBEAT}, marshal(heartbeat))
 }
@@ -138,6 +141,7 @@ func (m *Member) receiveHeartbeat(body []byte) error {
 	wasConfirmed := m.getPeer() != nil
 	m.peer.announcement = heartbeat.Announcement
 	m.peer.sent = heartbeat.Sent
+	m.peer.syncLatency = time.Duration(heartbeat.SyncLatencyNanoseconds)
 	m.peer.heardAt = m.getTime()
 	m.peer.hasRefused, m.peer.hasTimedOut = false, false
 	if heartbeat.Echo.GetProcessId() == m.processID {

@@ -56,6 +56,8 @@ func (m *Member) GetStatus() Status {
 		status.Reason = m.explainMissingPeer()
 	case status.PeerRole != RolePrimary:
 		status.Reason = "neither member serves yet"
+	case m.role == RoleWaiting && f.self.HasSlowDisk:
+		status.Reason = describeSlowDisk(m.config.Member)
 	case m.role != RoleStandby || f.self.Copy.Standing != standingCurrent:
 		status.Reason = describeCatchUp(m.config.Member, m.role)
 	default:
@@ -104,6 +106,8 @@ func (m *Member) explainUnprotectedPrimary() string {
 		return m.explainMissingPeer()
 	case peer.IsLeaving:
 		return fmt.Sprintf("member %q is stopping", peer.Member)
+	case peer.HasSlowDisk && m.activity.getSession() == nil:
+		return describeSlowDisk(peer.Member)
 	case own.Standing != standingCurrent || m.activity.getSynchronousSessionNumber() != own.SessionNumber || peer.Copy.Standing != standingCurrent:
 		return describeCatchUp(peer.Member, Role(peer.Role))
 	case own.IsIndexBehind:

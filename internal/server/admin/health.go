@@ -49,6 +49,7 @@ func (s *Service) listChecks() []api.Check {
 	add("journal", journalShare < maxJournalShare, "the journal has free space", "the journal is at %s and %d of %d records, and saves are refused when it is full",
 		display.FormatUsage(space.JournalBytes, space.MaxJournalBytes), recordCount, space.MaxJournalRecords)
 	add("disk", freeBytes >= minFreeDiskBytes, "the disk has free space", "state_directory has %s free%s", display.FormatBytes(freeBytes), formatCause(diskErr))
+	checks = append(checks, getDiskLatencyCheck(s.config.SyncMonitor))
 	add("digest", !isDiverged && len(differingSites) == 0, "no other site has reported a different state",
 		"the state differs from that of %s; run `sitefs rebuild-index` where it differs from most", describeDifferences(differingSites, isDiverged))
 	damagedCount, damagedContentCount := s.damagedCount.Load(), s.damagedContentCount.Load()

@@ -17,6 +17,7 @@ func collectHealth(m httpserver.Metrics, siteName, release string, checks []api.
 func (s *Service) collectMetrics(m httpserver.Metrics) {
 	collectHealth(m, s.config.SiteName, s.config.Release, s.listChecks())
 	collectPair(m, s.getPairStatus())
+	collectDiskLatency(m, s.config.SyncMonitor)
 	s.saveToVisible.Collect(m)
 	m.AddGauge("conflicts", "Unresolved conflict copies and reports of all sites.", float64(s.conflictCount.Load()))
 	m.AddGauge("shared_central_models", "Revit central models that two sites wrote in the last day.", float64(len(s.centralModels.listWarnings())))

@@ -10,6 +10,7 @@ import (
 	"sitefs/internal/server/admin/httpserver"
 	"sitefs/internal/server/admin/webhook"
 	"sitefs/internal/storage/record"
+	"sitefs/internal/storage/syncprobe"
 )
 
 // PairMember is the gateway's membership of a pair.
@@ -21,12 +22,15 @@ type PairMember interface {
 
 // ListenForMember returns the admin interface that member has in every role. While it serves, it is the
 // httpserver.Config.Parent of a Service.
-func ListenForMember(config httpserver.Config, siteName, release string, member PairMember) (*httpserver.Server, error) {
-	listChecks := func() []api.Check { return []api.Check{member.GetStatus().GetCheck()} }
+func ListenForMember(config httpserver.Config, siteName, release string, member PairMember, syncMonitor *syncprobe.Monitor) (*httpserver.Server, error) {
+	listChecks := func() []api.Check {
+		return []api.Check{member.GetStatus().GetCheck(), getDiskLatencyCheck(syncMonitor)}
+	}
 	config.ListFailedChecks = func() []string { return listFailedNames(listChecks()) }
 	config.CollectMetrics = func(m httpserver.Metrics) {
 		collectHealth(m, siteName, release, listChecks())
 		collectPair(m, new(member.GetStatus()))
+		collectDiskLatency(m, syncMonitor)
 	}
 	server, err := httpserver.Listen(config)
 	if err != nil {
@@ -35,7 +39,7 @@ func ListenForMember(config httpserver.Config, siteName, release string, member 
 	httpserver.HandleEndpoint(server, api.GetPairStatus, func(context.Context, api.Empty) (api.PairStatus, error) { return member.GetStatus(), nil })
 	httpserver.HandleEndpoint(server, api.GetStatus, func(context.Context, api.Empty) (api.Status, error) {
 		status := member.GetStatus()
-		return api.Status{Site: siteName, Pair: &status, Checks: []api.Check{status.GetCheck()}, Sites: []api.Site{}, Warnings: []string{}}, nil
+		return api.Status{Site: siteName, Pair: &status, Checks: []api.Check{status.GetCheck(), getDiskLatencyCheck(syncMonitor)}, Sites: []api.Site{}, Warnings: []string{}}, nil
 	})
 	httpserver.HandleEndpoint(server, api.TakeOver, func(ctx context.Context, request api.TakeoverRequest) (api.Result, error) {
 		config.Logger.Info("an administrator requested a takeover", "is_forced", request.Force)

@@ -31,6 +31,7 @@ import (
 	"sitefs/internal/server/smb/auth"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
+	"sitefs/internal/storage/syncprobe"
 )
 
 const (
@@ -60,6 +61,7 @@ type Config struct {
 	StoreRequests                     *objectstore.Counter
 	Audit                             *audit.Log
 	BlockList                         *blocklist.List
+	SyncMonitor                       *syncprobe.Monitor
 	WebhookURL                        string
 	MaxBacklogAge                     time.Duration
 	HTTP                              httpserver.Config

@@ -25,6 +25,7 @@ func (g *gateway) getAdminConfig(release string) admin.Config {
 		CheckLifecycle: func(ctx context.Context) error { return checkVersionRetention(ctx, g.bucket, c.Store.Prefix) },
 		CheckKey:       g.checkOwnKey,
 		EnablePair:     g.enablePair,
+		SyncMonitor:    g.syncMonitor,
 		Presence:       g.presence,
 		LocalUsers:     c.SMB.ListLocalUsers(),
 	}

@@ -31,6 +31,7 @@ import (
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/objectstore/s3store"
 	"sitefs/internal/storage/record"
+	"sitefs/internal/storage/syncprobe"
 )
 
 // Memory of the two key-value stores beside the index.
@@ -54,6 +55,7 @@ type gateway struct {
 	term          pair.Term
 	stateDisk     platform.Disk
 	spaceGuard    *kv.SpaceGuard
+	syncMonitor   *syncprobe.Monitor
 	site          *site.Site
 	fileServer    *fileServer
 	authenticator *enrollment.Authenticator
@@ -116,7 +118,9 @@ func (g *gateway) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return platform.RunTasks(ctx, platform.System{}, g.relays.Run, g.followEnrollment, watchMemory, func(ctx context.Context) (err error) {
+	g.syncMonitor = syncprobe.New(platform.System{})
+	probeDisk := func(ctx context.Context) error { return g.syncMonitor.ProbeDisk(ctx, siteConfig.Cache.Disk) }
+	return platform.RunTasks(ctx, platform.System{}, g.relays.Run, g.followEnrollment, watchMemory, probeDisk, func(ctx context.Context) (err error) {
 		if configuration.Pair.IsEnabled() {
 			return g.runMember(ctx, siteConfig)
 		}

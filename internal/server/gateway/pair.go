@@ -34,7 +34,7 @@ func (g *gateway) runMember(ctx context.Context, siteConfig site.Config) error {
 	member, err := pair.Open(pair.Config{
 		Site: siteConfig, Member: c.Member, Disk: siteConfig.Cache.Disk, OpenState: g.openLocalState,
 		Dial:  func(ctx context.Context) (pair.Conn, error) { return link.dial(ctx, c.Peer) },
-		Serve: g.serve, ProbesDisk: true,
+		Serve: g.serve, ProbesDisk: true, SyncMonitor: g.syncMonitor,
 		IsOutOfSpace: g.spaceGuard.HasStalledWrite,
 		IsShareClosed: func() bool {
 			server := g.member.fileServer.Load()
@@ -47,7 +47,7 @@ func (g *gateway) runMember(ctx context.Context, siteConfig site.Config) error {
 	g.openedMember.Store(member)
 	g.member = &pairMember{member: member, config: c, logger: g.logger}
 	httpConfig := getHTTPConfig(g.configuration, g.configuration.Admin.Listen, g.logger)
-	if g.member.server, err = admin.ListenForMember(httpConfig, g.identity.Site, g.release, g.member); err != nil {
+	if g.member.server, err = admin.ListenForMember(httpConfig, g.identity.Site, g.release, g.member, g.syncMonitor); err != nil {
 		return err
 	}
 	sendAlerts := func(ctx context.Context) error {

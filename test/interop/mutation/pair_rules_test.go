@@ -28,6 +28,15 @@ var pairMutations = map[string]mutation{
 	"a standby has the load records": {lostEdit + "|" + needlessCopy, []edit{
 		{"replication/pair/mirror.go", "err == nil && current != nil", "false"},
 	}},
+	"a primary drops a slow standby": {"wait for the slow disk", []edit{
+		{"replication/pair/election.go", "return actionDropStandby", "return actionNone"},
+	}},
+	"a slow primary hands over": {"wait for the slow disk", []edit{
+		{"replication/pair/election.go", "case f.isStandbyFaster():", "case false:"},
+	}},
+	"a slow member gets no session": {"slow disk", []edit{
+		{"replication/pair/election.go", " && !f.isSlowPeerExcluded()", ""},
+	}},
 	"a standby has the cached content": {"forced takeover", []edit{
 		{"replication/pair/term.go", "config.Cache.Observer = a.itemSender", ""},
 	}},

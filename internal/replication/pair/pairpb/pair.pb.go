@@ -832,8 +832,10 @@ type Announcement struct {
 	ServesFileReads bool `protobuf:"varint,32,opt,name=serves_file_reads,json=servesFileReads,proto3" json:"serves_file_reads,omitempty"`
 	// That of the MemberState. From a primary: the peer must upload the saves of its copy before a session replaces it.
 	RequiresPeerRecovery bool `protobuf:"varint,33,opt,name=requires_peer_recovery,json=requiresPeerRecovery,proto3" json:"requires_peer_recovery,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The member's syncs have been much slower than its peer's, and have not recovered for long enough.
+	HasSlowDisk   bool `protobuf:"varint,34,opt,name=has_slow_disk,json=hasSlowDisk,proto3" json:"has_slow_disk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
@@ -1013,6 +1015,13 @@ func (x *Announcement) GetRequiresPeerRecovery() bool {
 	return false
 }
 
+func (x *Announcement) GetHasSlowDisk() bool {
+	if x != nil {
+		return x.HasSlowDisk
+	}
+	return false
+}
+
 // Timestamp is a time on the clock of one process.
 type Timestamp struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1073,9 +1082,11 @@ type Heartbeat struct {
 	Announcement *Announcement          `protobuf:"bytes,1,opt,name=announcement,proto3" json:"announcement,omitempty"`
 	Sent         *Timestamp             `protobuf:"bytes,2,opt,name=sent,proto3" json:"sent,omitempty"`
 	// That of the last heartbeat that the sender has received.
-	Echo          *Timestamp `protobuf:"bytes,3,opt,name=echo,proto3" json:"echo,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Echo *Timestamp `protobuf:"bytes,3,opt,name=echo,proto3" json:"echo,omitempty"`
+	// The recent duration of a sync of the sender's disk, or 0 if it is unknown.
+	SyncLatencyNanoseconds int64 `protobuf:"varint,4,opt,name=sync_latency_nanoseconds,json=syncLatencyNanoseconds,proto3" json:"sync_latency_nanoseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -1127,6 +1138,13 @@ func (x *Heartbeat) GetEcho() *Timestamp {
 		return x.Echo
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetSyncLatencyNanoseconds() int64 {
+	if x != nil {
+		return x.SyncLatencyNanoseconds
+	}
+	return 0
 }
 
 // FeedUpdate says that the primary's index advances to position. A snapshot has no batches.
@@ -1377,7 +1395,7 @@ const file_pair_proto_rawDesc = "" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x120\n" +
 	"\x14ended_session_number\x18\x04 \x01(\x04R\x12endedSessionNumber\x12,\n" +
-	"\x12is_claim_withdrawn\x18\x05 \x01(\bR\x10isClaimWithdrawn\"\xdb\x06\n" +
+	"\x12is_claim_withdrawn\x18\x05 \x01(\bR\x10isClaimWithdrawn\"\xff\x06\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
@@ -1402,15 +1420,17 @@ const file_pair_proto_rawDesc = "" +
 	"\x0flinks_old_files\x18\x1e \x01(\bR\rlinksOldFiles\x12&\n" +
 	"\x0fhas_copy_marker\x18\x1f \x01(\bR\rhasCopyMarker\x12*\n" +
 	"\x11serves_file_reads\x18  \x01(\bR\x0fservesFileReads\x124\n" +
-	"\x16requires_peer_recovery\x18! \x01(\bR\x14requiresPeerRecovery\"L\n" +
+	"\x16requires_peer_recovery\x18! \x01(\bR\x14requiresPeerRecovery\x12\"\n" +
+	"\rhas_slow_disk\x18\" \x01(\bR\vhasSlowDisk\"L\n" +
 	"\tTimestamp\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12 \n" +
-	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"\xa2\x01\n" +
+	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"\xdc\x01\n" +
 	"\tHeartbeat\x12=\n" +
 	"\fannouncement\x18\x01 \x01(\v2\x19.sitefs.pair.AnnouncementR\fannouncement\x12*\n" +
 	"\x04sent\x18\x02 \x01(\v2\x16.sitefs.pair.TimestampR\x04sent\x12*\n" +
-	"\x04echo\x18\x03 \x01(\v2\x16.sitefs.pair.TimestampR\x04echo\"u\n" +
+	"\x04echo\x18\x03 \x01(\v2\x16.sitefs.pair.TimestampR\x04echo\x128\n" +
+	"\x18sync_latency_nanoseconds\x18\x04 \x01(\x03R\x16syncLatencyNanoseconds\"u\n" +
 	"\n" +
 	"FeedUpdate\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12.\n" +
