@@ -75,6 +75,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Large files as differences](large-deltas.md)
 - [Bytes that the bucket already has](known-bytes.md)
 - [Delta upload and bulk transfer](delta-upload.md)
+- [Checking reused chunks after the commit](late-check.md)
 - [Sending packs before the uploader asks for them](streaming.md)
 - [Which offices get a file's later versions](subscriptions.md)
 - [Oversized files, holes and the limit of named streams](sizes-and-holes.md)

@@ -54,3 +54,19 @@ The record of an uploaded pack stayed in the journal's buffer until a save synce
 Between real processes, a kill during a 400 MiB upload repeated 78 and 106 MiB before, and 76, 27 and 95 MiB after, so the problem is not solved.
 Up to 48 MiB are in flight. Two further causes are suspected but not traced: streamed packs have no record until `Prepare` adopts them, and the acknowledgement that follows each start makes it discard those streamed before.
 With a 300 MiB save queued in a partition and killed half way, three runs repeated 102, 158 and 149 MiB, of which 55, 122 and 120 MiB were stored twice. That case has no baseline.
+
+## Bases that are in no pack
+
+The first edit of an imported file, and one that takes a file past 1 MiB, were sent whole: no manifest can name the base's bytes. Every file of a migrated firm is imported, so each paid that once.
+The delta of a pack may now name an imported object or an entry object, which the relay reads; the pack's hash verifies the result. A small imported file is a base for the sequencer in the same way.
+An older relay or sequencer declines, and the gateway sends the whole.
+
+An imported object has no chunk hashes to realign by after a long insertion or removal. After a miss, the gateway cuts the cached base from the last match on, 16 times as far as it has missed. Cutting all of it first would cost a second pass over every large file.
+
+| A 40 KiB insertion, in KiB sent (`uploads/first_edit_of_import_is_sent_whole.py`) | Before | After |
+|---|---|---|
+| Imported, 600 KiB | 644 | 41 |
+| Imported, 12 MiB | 12,406 | 96 |
+| From 1,014 KiB to over 1 MiB | 1,062 | 47 |
+
+Each chunk still costs about 280 bytes of names, or 0.45% of the file, so an edit smaller than that sends more than twice its size. A file that shrinks to 1 MiB or less is sent whole.

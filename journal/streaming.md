@@ -82,3 +82,18 @@ The outcome arrives before the pack. Canceling a fetch that has started would do
 
 Overlapping the fetch with the read of the unchanged chunks was not built. It gains nothing for an edit near the start, and an open that does not wait for the whole
 version gives up the cached predecessor as a fallback in an outage.
+
+## Any directory, small steps and holes
+
+`sitefs-testbed large-save --size 32 --write-rate 4 --writer-link 250:50:50`, in seconds from the acknowledgement to the last byte, with a floor of 0.46. Each row isolates one cause.
+
+| Case | Cause | Before | After |
+|---|---|---|---|
+| Plain | Hashing trailed the writer by up to 4 MiB, and packs grew to 4 MiB after the first 32 | 1.40 to 1.60 | 0.78 to 0.96, three runs at once on overloaded cores |
+| `--siblings 33` | Streaming was off if a temporary file had over 32 possible bases | 6.44 to 6.56 | 0.76 to 0.91 |
+| `--header-last` | Hashing stopped at the first hole | 6.44 to 6.54 | 0.73 to 0.75 |
+
+- **Bases.** Cached chunks were skipped already, so the manifests of neighbors matter only for a base that was never read here. The limit now selects neighbors instead of turning streaming off. They are loaded only once a pack of new chunks exists, so most edits load none.
+- **An unstored neighbor** pauses the stream. I first left out its prehashed chunks instead, but a file that is closed at once has none, and a test sent 92% of an edit twice.
+- **Holes.** Boundaries depend on the content, so chunks cut from the end of a hole meet the final ones after one or two. Skipping alone would make reordered writes worse than before, so the hasher keeps the skipped ranges and returns to them.
+- **Steps.** A window is cut as far as its boundaries are certain, and three quarters of a small pack leave when the hasher has caught up. A slow writer's file now has three to five times as many packs.
