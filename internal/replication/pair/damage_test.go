@@ -45,7 +45,9 @@ func TestStandbyStoresASaveThatIsDamagedAtItsPrimary(t *testing.T) {
 			b.start(t)
 			b.waitUntilProtected(t)
 			a.setOutage(true)
-			require.NoError(t, createFile(t, primary, "model.rvt", bytes.Repeat([]byte{1}, 3<<20)).Close(t.Context()))
+			data := make([]byte, 3<<20)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(data) // A damaged chunk that repeats an earlier one is never read.
+			require.NoError(t, createFile(t, primary, "model.rvt", data).Close(t.Context()))
 			a.damageBlobs(t)
 			if isStandbyDamaged {
 				b.damageBlobs(t)
