@@ -26,6 +26,11 @@ What is in the bucket rests on one property of the existing policy: gateways can
 
 Servers list the revocations every 2 s and identify each open session's peer again every 0.5 s. That is 43,200 listings a day for each server. A server that cannot reach the bucket keeps its sessions: it has no new files to give, and closing them would turn every slow store into an outage.
 
+With two sequencers, a relay and 30 ms of store latency, all three had closed a retired office's sessions 1.7 to 2.6 s after `retire` was started, in eight runs on a loaded machine.
+
+The tester's script also withdraws the credentials without `retire`, and that half still failed: no sequencer can see it. So a gateway now leaves its sequencers after 15 s of denials.
+That binds only an unchanged program. It costs an office with expired credentials the others' changes, but its own uploads were held already.
+
 A backup copies current versions, so an overwritten list of upgraded keys counts in the copy. Signing it needs the second manual step above. The manual states the limit.
 
 ## The upgrade

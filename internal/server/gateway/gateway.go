@@ -50,6 +50,8 @@ type gateway struct {
 	logger        *slog.Logger
 	bucket        *s3store.Store
 	store         objectstore.Store
+	// directBucket is bucket for the site's requests that no relay carries.
+	directBucket  *objectstore.DenialTimer
 	identity      *identity
 	member        *pairMember // nil for a single gateway.
 	term          pair.Term
@@ -247,11 +249,12 @@ func (g *gateway) openStateDirectory(ctx context.Context) (isNew bool, err error
 
 func (g *gateway) newSiteConfig(ctx context.Context, isNew bool) (_ site.Config, err error) {
 	c := g.configuration
+	g.directBucket = objectstore.NewDenialTimer(g.bucket, platform.System{})
 	var feedConfig feed.ClientConfig
-	if g.relays, feedConfig, err = newRelayClient(c, c.Feed, g.authenticator, g.bucket, g.identity.VolumeID, g.logger); err != nil {
+	if g.relays, feedConfig, err = newRelayClient(c, c.Feed, authorizedAuthenticator{g.authenticator, g.directBucket}, g.bucket, g.identity.VolumeID, g.logger); err != nil {
 		return site.Config{}, err
 	}
-	var bucket objectstore.Store = g.bucket
+	var bucket objectstore.Store = g.directBucket
 	if !c.Feed.DisableDelegation {
 		bucket = g.relays.WrapBucket(bucket, c.Store.Prefix)
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,9 +14,27 @@ import (
 
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/enrollment"
+	"sitefs/internal/replication/transport"
 	"sitefs/internal/server/config"
 	"sitefs/internal/storage/objectstore"
 )
+
+// maxDeniedDuration outlasts the renewal of expired credentials.
+const maxDeniedDuration = 15 * time.Second
+
+// authorizedAuthenticator gives up the sequencers and relays while the store refuses the gateway's own credentials, so
+// that withdrawing those cuts an office off. Only a revocation binds a gateway whose program was changed.
+type authorizedAuthenticator struct {
+	transport.Authenticator
+	bucket *objectstore.DenialTimer
+}
+
+func (a authorizedAuthenticator) IdentifyPeer(protocol string, certificate *x509.Certificate) (transport.Peer, error) {
+	if a.bucket.IsDeniedFor(maxDeniedDuration) {
+		return transport.Peer{}, fmt.Errorf("the store has refused this gateway's credentials for %s", maxDeniedDuration)
+	}
+	return a.Authenticator.IdentifyPeer(protocol, certificate)
+}
 
 // openAuthenticator needs no store. Damage to the state directory's key must not keep the gateway from serving.
 func (g *gateway) openAuthenticator() (err error) {

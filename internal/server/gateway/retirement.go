@@ -153,7 +153,7 @@ func (g *gateway) mayHaveMissedRetirement() bool {
 // stayCurrentWithoutStore lifts the hold of mayHaveMissedRetirement, and the uploader's other waits for the feed, in an
 // office that reaches only a sequencer. One whose credentials the store refuses stays held.
 func (g *gateway) stayCurrentWithoutStore(ctx context.Context) error {
-	return g.site.Feed.StayCurrentByAppending(ctx, func() bool { return !errors.Is(g.site.Monitor.LastError(), objectstore.ErrAccessDenied) })
+	return g.site.Feed.StayCurrentByAppending(ctx, func() bool { return !g.directBucket.IsDeniedFor(0) })
 }
 
 // watchRetirement ends a running gateway whose site is retired.

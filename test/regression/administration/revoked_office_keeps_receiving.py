@@ -1,11 +1,12 @@
 #!/usr/bin/python3
 """keys-1: a running office loses its bucket credentials and is retired, as after a theft. Its gateway must neither receive nor store new files.
 
+One that only loses its credentials must stop too, until it has them again.
 A proxy denies its requests to the store, and it still reaches two sequencers and a relay. --control leaves it in the volume, and expects the files to cross.
 """
 from storage_harness import *
 
-REVOCATION_SECONDS = 5
+REVOCATION_SECONDS, DENIAL_SECONDS = 5, 30
 
 
 def has_content(client, path, content):
@@ -13,6 +14,14 @@ def has_content(client, path, content):
         return client.read_file(path) == content
     except Exception:
         return False
+
+
+def deny_request(_):
+    return "error", 403, "InvalidAccessKeyId"
+
+
+def count_connections(sequencer):
+    return sequencer.read_log().count('"gateway connected" site=denver')
 
 
 def check_new_files(london, denver, label):
@@ -37,12 +46,22 @@ def run_test(cluster):
         ana.make_directory(name)
     ana.write_file("tower/plan.dwg", first_content)
     require_condition(wait_until(lambda: has_content(denver.connect("ben"), "tower/plan.dwg", first_content)), "denver reads the first version")
-    require_condition(wait_until(lambda: all("site=denver" in node.read_log() for node in cluster.sequencers)), "denver uses both sequencers")
+    require_condition(wait_until(lambda: all(count_connections(node) for node in cluster.sequencers)), "denver uses both sequencers")
     if not IS_CONTROL:
-        denver.proxy.select_fault = lambda request: ("error", 403, "InvalidAccessKeyId")
+        denver.proxy.select_fault = deny_request
+        time.sleep(DENIAL_SECONDS)
+    check_new_files(london, denver, "denied")
+    connection_counts = [count_connections(node) for node in cluster.sequencers]
+    denver.proxy.select_fault = lambda request: None
+    if not IS_CONTROL:
+        has_reconnected = wait_until(lambda: all(count_connections(node) > count for node, count in zip(cluster.sequencers, connection_counts)), 60)
+        check_condition(has_reconnected, "denver uses the sequencers again once it has credentials")
+        check_condition(wait_until(lambda: has_content(ana, "tower/from-denver-denied.dwg", make_content("denied")), 60), "denver then stores its save")
+        denver.proxy.select_fault = deny_request
         result = london.run_command("retire", "denver", "--force")
         require_condition(result.returncode == 0, "retire succeeds: " + result.stdout)
         time.sleep(REVOCATION_SECONDS)
+        check_condition(all("closed a session" in node.read_log() for node in cluster.sequencers), f"each sequencer has closed the session after {REVOCATION_SECONDS} s")
     check_new_files(london, denver, "open-sessions")
     for node in cluster.sequencers + cluster.relays:
         node.stop(), node.start()
