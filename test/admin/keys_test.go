@@ -82,10 +82,16 @@ func TestReinstatedSiteNeedsANewKeyForSequencers(t *testing.T) {
 	f.requireExit(0, 0, "reinstate", "site02")
 	f.Apply(cluster.Start, "site02")
 	f.waitForWarning(1, "revoked")
+	for _, name := range []string{"sequencer1", "sequencer2"} {
+		f.waitUntil(name+" knows the revocation", func() bool {
+			log, _ := os.ReadFile(filepath.Join(filepath.Dir(f.DescriptionPath()), name, "log"))
+			return strings.Contains(string(log), "was revoked")
+		})
+	}
 	require.Contains(t, f.requireExit(3, 1, "doctor"), "sitefs enroll --site")
 	f.connect(1, "mallory").save("plan", "through the bucket")
 	f.connect(0, "alice").waitForContent("plan", "through the bucket")
-	require.Empty(t, query[api.Status](f, 1, "status").Link.Relay)
+	f.waitUntil("the end of every session", func() bool { return query[api.Status](f, 1, "status").Link.Relay == "" })
 
 	f.requireEnrollExit(2, keyPath, "--site", "site02")
 	f.requireEnrollExit(0, newKeyPath, "--site", "site02")
