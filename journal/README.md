@@ -15,6 +15,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Conflict verdicts and load records](conflict-verdicts.md)
 - [One verdict](one-verdict.md), [unproven and overtaken saves](unproven-saves.md), and [one recognizer of the steps of a save](save-steps.md)
 - [Evidence from unpacked content](unpacked-content.md)
+- [The rules for stale saves in their own package](staleness-package.md)
 - [Detecting stale editors](base-versions.md)
 - [Bases after a lost disk](lost-bases.md)
 - [Deletes that a remote save makes void](void-deletes.md), replaced by [one three-way merge](three-way-merge.md)
