@@ -20,7 +20,7 @@ Gateways may put any object under the prefix, so a plain list of keys in the buc
 
 What is in the bucket rests on one property of the existing policy: gateways cannot delete a version.
 
-- **Only the oldest version of the authority and of the list of upgraded keys counts.** The list's existence, not the `volume` object, withdraws the secret, since a gateway could overwrite that with a lower format. `init` writes the empty list before the volume.
+- **Only the oldest authority, and the oldest version of the list of upgraded keys, count.** The list's existence, not the `volume` object, withdraws the secret, since a gateway could overwrite that with a lower format. `init` writes the empty list before the volume.
 - **A revocation is the name of an object.** It needs no signature, because it can only take access away, and `retire` runs through any gateway.
 - **A certificate lists the revocations that it supersedes.** Times would depend on clocks. With a generation number, a gateway could write the highest one, and a restored backup would use a number twice.
 
@@ -32,6 +32,11 @@ The tester's script also withdraws the credentials without `retire`, and that ha
 That binds only an unchanged program. It costs an office with expired credentials the others' changes, but its own uploads were held already.
 
 A backup copies current versions, so an overwritten list of upgraded keys counts in the copy. Signing it needs the second manual step above. The manual states the limit.
+
+A model tester found two faults in the first build:
+
+- The authority was the oldest version of one object. A versioned backup kept that after the administrator's key was replaced, so a restore trusted the stolen key. It is now the name of an object, whose delete a backup mirrors.
+- A self-enrolled key superseded every revocation before the raise, so that a reinstated office needed no `enroll`. That also admitted the stolen gateway for which the office had been retired. A key now supersedes only what preceded its creation.
 
 ## The upgrade
 

@@ -56,7 +56,9 @@ func (f *fixture) enroll(site string) *Key {
 }
 
 func (f *fixture) requestEnrollment(site, member string) *Key {
-	key, err := GenerateUpgradeKey(site)
+	revocations, err := ListRevocations(f.Context(), f.store)
+	require.NoError(f, err)
+	key, err := GenerateUpgradeKey(revocations.NewHolder(site))
 	require.NoError(f, err)
 	require.NoError(f, RequestEnrollment(f.Context(), f.store, key, Request{Member: member}))
 	return key
@@ -163,12 +165,12 @@ func TestUpgradeAdmitsRegisteredGatewaysAndWithdrawsTheSecret(t *testing.T) {
 	secret, err := transport.NewSecret(testSecret)
 	require.NoError(t, err)
 	oldStream := f.requireAdmitted(secret, transport.Peer{IsServer: true})
+	stolen := f.requestEnrollment("paris", "")
+	f.revoke("paris") // It is reinstated, with a new disk.
 	paris, retired, unregistered := f.requestEnrollment("paris", ""), f.requestEnrollment("oslo", ""), f.requestEnrollment("rome", "")
 	require.NoError(t, f.newAuthenticator(paris).CheckServerKey(t.Context(), f.address))
 	require.Error(t, f.newAuthenticator(paris).CheckServerKey(t.Context(), f.startServer(secret)))
 	require.NoError(t, fleet.SetRetired(t.Context(), platform.System{}, f.store, "oslo", true))
-	f.revoke("oslo")
-	f.revoke("paris") // It is reinstated.
 
 	f.admitRequests("paris", "oslo")
 	f.requireClosed(oldStream)
@@ -176,7 +178,7 @@ func TestUpgradeAdmitsRegisteredGatewaysAndWithdrawsTheSecret(t *testing.T) {
 	f.requireAdmitted(f.newAuthenticator(paris), transport.Peer{Site: "paris"})
 	late := f.requestEnrollment("paris", "")
 	f.admitRequests("paris", "oslo", "rome")
-	for _, key := range []*Key{retired, unregistered, late} {
+	for _, key := range []*Key{stolen, retired, unregistered, late} {
 		f.requireRefused(f.newAuthenticator(key))
 	}
 	_, _, err = f.openStream(f.startServer(secret), f.newAuthenticator(paris))
@@ -214,7 +216,10 @@ func TestPutsToTheBucketEnrollNobodyAndUndoNoRevocation(t *testing.T) {
 	require.NoError(t, err)
 	revocations, err := ListRevocations(t.Context(), f.store)
 	require.NoError(t, err)
-	for key, body := range map[string][]byte{authorityKey: encodeAuthority(other.Authority()), UpgradedKeysKey: list, revocationPrefix + "paris/" + revocations["paris"][0]: nil} {
+	for key, body := range map[string][]byte{
+		formatAuthorityKey(other.Authority()): nil, formatAuthorityKey(f.administrator.Authority()): encodeAuthority(other.Authority()),
+		UpgradedKeysKey: list, revocationPrefix + "paris/" + revocations["paris"][0]: nil,
+	} {
 		require.NoError(t, putObject(t.Context(), f.store, key, body, objectstore.Condition{}))
 	}
 
@@ -225,6 +230,19 @@ func TestPutsToTheBucketEnrollNobodyAndUndoNoRevocation(t *testing.T) {
 		f.requireRefused(f.newAuthenticator(key))
 	}
 	f.requireAdmitted(f.newAuthenticator(f.enroll("rome")), transport.Peer{Site: "rome"})
+}
+
+// A versioned backup holds these versions too, once it has mirrored the replacement.
+func TestDeletedAuthorityDoesNotReturn(t *testing.T) {
+	f := newFixture(t)
+	replacedKey, replacement := formatAuthorityKey(f.administrator.Authority()), GenerateAdministrator().Authority()
+	require.NoError(t, f.store.Delete(t.Context(), replacedKey, ""))
+	require.NoError(t, PublishAuthority(t.Context(), f.store, replacement))
+	require.ErrorIs(t, PublishAuthority(t.Context(), f.store, f.administrator.Authority()), ErrOtherAuthority)
+	require.NoError(t, putObject(t.Context(), f.store, replacedKey, nil, objectstore.Condition{}))
+	trust, err := ReadTrust(t.Context(), f.store)
+	require.NoError(t, err)
+	require.Equal(t, replacement, trust.Authority)
 }
 
 func TestGatewayKeyActsNeitherAsServerNorForAnotherSite(t *testing.T) {

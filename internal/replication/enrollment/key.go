@@ -99,10 +99,10 @@ type Key struct {
 	certificate *x509.Certificate
 }
 
-// GenerateUpgradeKey returns a key with which a gateway of site can enroll itself before format version 6.
-func GenerateUpgradeKey(site string) (*Key, error) {
+// GenerateUpgradeKey returns a key with which a gateway can enroll itself before format version 6.
+func GenerateUpgradeKey(holder Holder) (*Key, error) {
 	privateKey := generatePrivateKey()
-	return createKey(Holder{Site: site}, privateKey, privateKey)
+	return createKey(holder, privateKey, privateKey)
 }
 
 func generatePrivateKey() ed25519.PrivateKey {

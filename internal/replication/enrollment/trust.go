@@ -3,21 +3,26 @@ package enrollment
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"time"
 
 	"sitefs/internal/platform"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
 
-// A gateway's credentials can add a version to any object under keyPrefix, but delete none. So only the oldest version of
-// an object under trustPrefix counts, and only the name of a revocation.
+// A gateway's credentials can add a version to any object under keyPrefix, but delete none. So only the oldest authority
+// counts, only the oldest version of the upgraded keys, and only the name of a revocation.
 const (
-	keyPrefix    = "keys/"
-	trustPrefix  = keyPrefix + "trust/"
-	authorityKey = trustPrefix + "authority"
+	keyPrefix   = "keys/"
+	trustPrefix = keyPrefix + "trust/"
+	// An authority is named by its public key, so that a backup which mirrors deletes forgets one that was replaced.
+	authorityPrefix = trustPrefix + "authorities/"
 	// UpgradedKeysKey exists once keys are required. In a new volume it is the first object.
 	UpgradedKeysKey = trustPrefix + "upgraded-keys"
 
@@ -49,38 +54,57 @@ type upgradedKeyList struct {
 
 // ReadTrust retries until ctx ends.
 func ReadTrust(ctx context.Context, store objectstore.Store) (trust Trust, err error) {
-	decoders := map[string]func([]byte) error{
-		authorityKey: func(body []byte) (err error) {
-			trust.Authority, err = decodeAuthority(body)
-			return err
-		},
-		UpgradedKeysKey: func(body []byte) error {
-			var list upgradedKeyList
-			if err := json.Unmarshal(body, &list); list.FormatVersion <= objectFormatVersion {
-				trust.AreKeysRequired, trust.upgradedKeys = true, list.Keys
-				return err
-			}
-			return record.ErrNewerFormat
-		},
-	}
+	var authorityTime time.Time
 	err = objectstore.VisitVersions(ctx, platform.System{}, store, trustPrefix, func(keys [][]objectstore.ObjectInfo) error {
-		return platform.ForEach(ctx, platform.System{}, len(keys), len(decoders), func(ctx context.Context, index int) error {
-			oldest := keys[index][len(keys[index])-1]
-			decode := decoders[oldest.Key]
-			if decode == nil {
-				return nil
+		for _, versions := range keys {
+			if versions[0].Key == UpgradedKeysKey {
+				if err := readObject(ctx, store, versions[len(versions)-1], trust.decodeUpgradedKeys); err != nil {
+					return err
+				}
+			} else if authority, creationTime := parseAuthority(versions); authority != nil && (trust.Authority == nil || creationTime.Before(authorityTime)) {
+				trust.Authority, authorityTime = authority, creationTime
 			}
-			return readObject(ctx, store, oldest, decode)
-		})
+		}
+		return nil
 	})
 	return trust, err
+}
+
+func (t *Trust) decodeUpgradedKeys(body []byte) error {
+	var list upgradedKeyList
+	err := json.Unmarshal(body, &list)
+	if list.FormatVersion > objectFormatVersion {
+		return record.ErrNewerFormat
+	}
+	t.AreKeysRequired, t.upgradedKeys = true, list.Keys
+	return err
+}
+
+func formatAuthorityKey(authority ed25519.PublicKey) string {
+	return authorityPrefix + hex.EncodeToString(authority)
+}
+
+// parseAuthority returns the authority that the versions of one object name, and since when that object has existed.
+// It returns nil for any other object, and for a deleted one.
+func parseAuthority(versions []objectstore.ObjectInfo) (_ ed25519.PublicKey, creationTime time.Time) {
+	if index := slices.IndexFunc(versions, func(version objectstore.ObjectInfo) bool { return version.IsDeleteMarker }); index >= 0 {
+		versions = versions[:index]
+	}
+	if len(versions) == 0 {
+		return nil, time.Time{}
+	}
+	authority, err := hex.DecodeString(strings.TrimPrefix(versions[0].Key, authorityPrefix))
+	if err != nil || len(authority) != ed25519.PublicKeySize {
+		return nil, time.Time{}
+	}
+	return authority, versions[len(versions)-1].LastModified
 }
 
 // PublishAuthority makes authority that of a volume which has none. It returns ErrOtherAuthority if the volume has another.
 func PublishAuthority(ctx context.Context, store objectstore.Store, authority ed25519.PublicKey) error {
 	trust, err := ReadTrust(ctx, store)
 	if err == nil && trust.Authority == nil {
-		if err = createObject(ctx, store, authorityKey, encodeAuthority(authority)); err == nil {
+		if err = createObject(ctx, store, formatAuthorityKey(authority), encodeAuthority(authority)); err == nil {
 			trust, err = ReadTrust(ctx, store)
 		}
 	}

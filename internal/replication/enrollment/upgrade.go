@@ -20,9 +20,9 @@ const (
 
 // Request is the JSON object with which a gateway enrolls itself before format version 6.
 type Request struct {
-	FormatVersion int               `json:"format_version"`
-	Site          string            `json:"site"`
-	PublicKey     ed25519.PublicKey `json:"public_key"`
+	FormatVersion int `json:"format_version"`
+	Holder
+	PublicKey ed25519.PublicKey `json:"public_key"`
 	// Member is the gateway's name in its pair, if it has one.
 	Member string `json:"member,omitempty"`
 	// HasServers means that its configuration lists a sequencer or relay.
@@ -31,7 +31,7 @@ type Request struct {
 
 // RequestEnrollment completes request with key, and stores it. It retries until ctx ends.
 func RequestEnrollment(ctx context.Context, store objectstore.Store, key *Key, request Request) error {
-	request.FormatVersion, request.Site, request.PublicKey = objectFormatVersion, key.Site, key.getPublicKey()
+	request.FormatVersion, request.Holder, request.PublicKey = objectFormatVersion, key.Holder, key.getPublicKey()
 	body, err := json.Marshal(request)
 	if err != nil {
 		return err
@@ -84,16 +84,11 @@ func (r Requests) ListMissing(sites []string) (missing []string) {
 // Admit enrolls the keys of r, except those of retired sites, as the last ones without an administrator's signature.
 // From then on the shared secret admits nobody. It does nothing if keys are required already.
 func (r Requests) Admit(ctx context.Context, store objectstore.Store) error {
-	// A retirement is stored before its revocation, so one that this listing has is seen below.
-	revocations, err := ListRevocations(ctx, store)
-	if err != nil {
-		return err
-	}
 	keys := make([]upgradedKey, len(r))
-	err = platform.ForEach(ctx, platform.System{}, len(r), readConcurrency, func(ctx context.Context, index int) error {
+	err := platform.ForEach(ctx, platform.System{}, len(r), readConcurrency, func(ctx context.Context, index int) error {
 		isRetired, err := fleet.IsRetired(ctx, platform.System{}, store, r[index].Site)
 		if !isRetired {
-			keys[index] = upgradedKey{revocations.NewHolder(r[index].Site), r[index].PublicKey}
+			keys[index] = upgradedKey{r[index].Holder, r[index].PublicKey}
 		}
 		return err
 	})

@@ -160,6 +160,13 @@ func (s *Service) ReinstateSite(ctx context.Context, request api.SiteRequest) (a
 	}
 	// The site stays retired in the feed until its gateway sends a status, so nothing waits for one that never starts.
 	if err := s.runWithStore(ctx, func(ctx context.Context) error {
+		isRetired, err := fleet.IsRetired(ctx, platform.System{}, s.site.Store, request.Site)
+		if err == nil && isRetired { // A retirement that was interrupted, or made by an earlier release, has revoked nothing.
+			err = enrollment.Revoke(ctx, s.site.Store, request.Site)
+		}
+		if err != nil {
+			return err
+		}
 		return fleet.SetRetired(ctx, platform.System{}, s.site.Store, request.Site, false)
 	}); err != nil {
 		return api.Result{}, err

@@ -77,10 +77,14 @@ func (g *gateway) followEnrollment(ctx context.Context) error {
 	return nil
 }
 
-func (g *gateway) requestEnrollment(ctx context.Context) (err error) {
+func (g *gateway) requestEnrollment(ctx context.Context) error {
 	c, key := g.configuration, g.authenticator.GetKey()
 	if key == nil {
-		if key, err = enrollment.GenerateUpgradeKey(c.Site); err != nil {
+		revocations, err := enrollment.ListRevocations(ctx, g.store)
+		if err != nil {
+			return err
+		}
+		if key, err = enrollment.GenerateUpgradeKey(revocations.NewHolder(c.Site)); err != nil {
 			return err
 		}
 		if err := renameio.WriteFile(c.GetUpgradeKeyPath(), key.Encode(), 0o600); err != nil {
