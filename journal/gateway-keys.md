@@ -16,7 +16,7 @@ Gateways may put any object under the prefix, so a plain list of keys in the buc
 | Keys in the configuration file | Rejected. 5c889882 refuses unknown settings, so a gateway could not return to it, and the testbed could not run both releases from one directory |
 | Sequencers issue certificates to holders of the secret during the upgrade | Rejected. It is a new exchange, a sequencer's key becomes an authority, and a standby never talks to a sequencer |
 | The administrator signs the registered gateways' keys after the last upgrade | Rejected. A second manual step, months after the first if one office is offline |
-| **X.509 certificates from one Ed25519 key, in files beside the configuration** | Chosen. It is mutual TLS 1.3, enrollment writes nothing to the bucket, and a later invitation only has to deliver a key file |
+| **X.509 certificates from one Ed25519 key, in files beside the configuration** | Chosen. It is mutual TLS 1.3, a key needs no entry in the bucket, and a later invitation only has to deliver a key file |
 
 What is in the bucket rests on one property of the existing policy: gateways cannot delete a version.
 
@@ -33,10 +33,12 @@ That binds only an unchanged program. It costs an office with expired credential
 
 A backup copies current versions, so an overwritten list of upgraded keys counts in the copy. Signing it needs the second manual step above. The manual states the limit.
 
-A model tester found two faults in the first build:
+A model tester found four faults in the first build:
 
 - The authority was the oldest version of one object. A versioned backup kept that after the administrator's key was replaced, so a restore trusted the stolen key. It is now the name of an object, whose delete a backup mirrors.
 - A self-enrolled key superseded every revocation before the raise, so that a reinstated office needed no `enroll`. That also admitted the stolen gateway for which the office had been retired. A key now supersedes only what preceded its creation.
+- `retire` did not know an office that had a key but had never started. `enroll` now records the site's name.
+- A TLS key that was already named `sitefs.key` stopped the upgraded gateway. Its own key then has a longer name.
 
 ## The upgrade
 

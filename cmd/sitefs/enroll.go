@@ -94,7 +94,7 @@ func writeNewKey(command *cobra.Command, configuration *config.Config, administr
 
 // setUpKeys is the part of init and join that gives the site a key. init also makes the keys that a new volume lacks.
 func setUpKeys(command *cobra.Command, configuration *config.Config) error {
-	ctx, keyPath := command.Context(), config.GetGatewayKeyPath(configuration.Path)
+	ctx, keyPath := command.Context(), configuration.GetKeyPath()
 	if source := command.Flag("key"); source != nil && source.Changed {
 		return installKey(command, configuration, source.Value.String())
 	}
@@ -152,7 +152,7 @@ func installKey(command *cobra.Command, configuration *config.Config, sourcePath
 	if err := gateway.CheckKey(command.Context(), configuration, key); err != nil {
 		return fmt.Errorf("--key %s: %w", sourcePath, err)
 	}
-	return config.WriteKeyFile(config.GetGatewayKeyPath(configuration.Path), key.Encode(), true)
+	return config.WriteKeyFile(configuration.GetKeyPath(), key.Encode(), true)
 }
 
 // copyKeyForMember gives the second member of a pair the key of the first. It returns the new file, or "" if there is no key.

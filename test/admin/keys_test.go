@@ -101,7 +101,7 @@ func TestReinstatedSiteNeedsANewKeyForSequencers(t *testing.T) {
 	require.Empty(t, query[api.Status](f, 1, "status").Warnings)
 }
 
-func TestJoinNeedsTheEnrolledKeyOfItsSite(t *testing.T) {
+func TestJoinNeedsTheEnrolledKeyOfItsSiteAndRetireRevokesIt(t *testing.T) {
 	f := newFixture(t, 1)
 	directory := t.TempDir()
 	configFile, keyPath := filepath.Join(directory, "sitefs.toml"), filepath.Join(directory, "paris.key")
@@ -123,4 +123,9 @@ func TestJoinNeedsTheEnrolledKeyOfItsSite(t *testing.T) {
 	requireJoinExit(0, "--site", "paris", "--key", keyPath)
 	output, _, _ := f.runCommandWith(configFile, "doctor")
 	require.Regexp(t, `(?im)^(ok|warning) +sequencer`, output)
+
+	f.requireExit(1, 0, "retire", "paris")
+	f.requireExit(0, 0, "retire", "paris", "--force")
+	output, _, _ = f.runCommandWith(configFile, "doctor")
+	require.Contains(t, output, "revoked", "the key of an office that has never started")
 }

@@ -2,6 +2,7 @@ package enrollment
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -10,13 +11,31 @@ import (
 	"sitefs/internal/storage/objectstore"
 )
 
-const revocationPrefix = keyPrefix + "revocations/"
+const (
+	revocationPrefix = keyPrefix + "revocations/"
+	// sitePrefix has an object for each site that was given a key. It admits nobody.
+	sitePrefix = keyPrefix + "sites/"
+)
 
 // revocationPattern matches the site and the ID in the key of a revocation.
 var revocationPattern = regexp.MustCompile("^" + revocationPrefix + "([^/]+)/([0-9a-f]{16})$")
 
 // Revocations has the IDs of each site's revocations. They are random, since a counter could repeat after a restore.
 type Revocations map[string][]string
+
+// RecordSite notes that site is given a key, so that it can be retired before its gateway has started.
+func RecordSite(ctx context.Context, store objectstore.Store, site string) error {
+	return createObject(ctx, store, sitePrefix+site, []byte("enrolled\n"))
+}
+
+// IsSiteRecorded reports whether RecordSite was called for site. It retries until ctx ends.
+func IsSiteRecorded(ctx context.Context, store objectstore.Store, site string) (bool, error) {
+	err := readObject(ctx, store, objectstore.ObjectInfo{Key: sitePrefix + site}, func([]byte) error { return nil })
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
 
 // Revoke revokes every key that has been enrolled for site. It retries until ctx ends.
 func Revoke(ctx context.Context, store objectstore.Store, site string) error {

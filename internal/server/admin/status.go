@@ -15,6 +15,7 @@ import (
 	"sitefs/internal/replication/fleet"
 	"sitefs/internal/server/admin/api"
 	"sitefs/internal/server/admin/display"
+	"sitefs/internal/server/config"
 	"sitefs/internal/storage/record"
 )
 
@@ -88,17 +89,23 @@ func (s *Service) describeSite(status *record.SiteStatus) api.Site {
 	}
 }
 
-// checkAbandonedJoin admits the forced retirement of a site that has registered a disk but never reported a status.
+// checkAbandonedJoin admits the forced retirement of a site that has a key or has registered a disk, but has never reported a status.
 func (s *Service) checkAbandonedJoin(ctx context.Context, request api.RetireRequest) error {
 	var disks []fleet.Disk
+	var isEnrolled bool
 	err := s.runWithStore(ctx, func(ctx context.Context) (err error) {
+		if config.ValidateSite(request.Site) == nil {
+			if isEnrolled, err = enrollment.IsSiteRecorded(ctx, s.site.Store, request.Site); err != nil {
+				return err
+			}
+		}
 		disks, err = fleet.ListDisks(ctx, platform.System{}, s.site.Store, nil)
 		return err
 	})
 	switch {
 	case err != nil:
 		return err
-	case !slices.ContainsFunc(disks, func(disk fleet.Disk) bool { return disk.Site == request.Site }):
+	case !isEnrolled && !slices.ContainsFunc(disks, func(disk fleet.Disk) bool { return disk.Site == request.Site }):
 		return api.Errorf(http.StatusNotFound, unknownSiteFormat, request.Site)
 	case !request.Force:
 		return api.Errorf(http.StatusConflict, "site %q has never reported a status and may still be joining: use --force", request.Site)

@@ -42,6 +42,19 @@ func GetGatewayKeyPath(configPath string) string {
 	return strings.TrimSuffix(configPath, ".toml") + ".key"
 }
 
+// GetKeyPath returns the gateway's key file. It gets a longer name if a setting names that of GetGatewayKeyPath.
+func (c *Config) GetKeyPath() string {
+	path := GetGatewayKeyPath(c.Path)
+	if info, err := os.Stat(path); err == nil {
+		for _, otherPath := range []string{c.Admin.KeyFile, c.Portal.KeyFile, c.SMB.Keytab, c.Portal.Keytab} {
+			if other, err := os.Stat(otherPath); err == nil && os.SameFile(info, other) {
+				return strings.TrimSuffix(path, ".key") + ".gateway.key"
+			}
+		}
+	}
+	return path
+}
+
 // GetSequencerKeyPath returns the key file of a sequencer or relay.
 func (c *Config) GetSequencerKeyPath() string {
 	return filepath.Join(filepath.Dir(c.Path), SequencerKeyName)
@@ -52,7 +65,7 @@ func (c *Config) GetUpgradeKeyPath() string { return filepath.Join(c.StateDirect
 
 // LoadGatewayKey returns the key beside the configuration file, or else the upgrade key, or nil.
 func (c *Config) LoadGatewayKey() (*enrollment.Key, error) {
-	if key, err := LoadKey(GetGatewayKeyPath(c.Path), c.Site); !errors.Is(err, fs.ErrNotExist) {
+	if key, err := LoadKey(c.GetKeyPath(), c.Site); !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
 	key, err := ignoreMissingKey(LoadKey(c.GetUpgradeKeyPath(), c.Site))

@@ -38,6 +38,11 @@ func Enroll(ctx context.Context, configuration *config.Config, administrator enr
 		} else if isRetired {
 			return fmt.Errorf("%w: run `sitefs reinstate %q` first", ErrRetired, site)
 		}
+		if site != "" {
+			if err := enrollment.RecordSite(ctx, store, site); err != nil {
+				return err
+			}
+		}
 		key, err = administrator.Enroll(revocations.NewHolder(site))
 		return err
 	})

@@ -108,7 +108,7 @@ func (g *gateway) checkOwnKey() error {
 		return nil
 	}
 	if err := g.authenticator.CheckOwnKey(); err != nil {
-		return fmt.Errorf("%w: install the output of `sitefs enroll --site %q` as %s, and restart the gateway", err, g.configuration.Site, config.GetGatewayKeyPath(g.configuration.Path))
+		return fmt.Errorf("%w: install the output of `sitefs enroll --site %q` as %s, and restart the gateway", err, g.configuration.Site, g.configuration.GetKeyPath())
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ func (c bucketChecker) listLinkChecks(configuration *config.Config) (checks []ch
 		checks = append(checks, check{name, func(ctx context.Context) Finding {
 			authenticator, err := c.openAuthenticator(ctx, configuration)
 			if err != nil {
-				return newProblem(SeverityError, fmt.Sprintf("install the output of `sitefs enroll --site %q` as %s", configuration.Site, config.GetGatewayKeyPath(configuration.Path)),
+				return newProblem(SeverityError, fmt.Sprintf("install the output of `sitefs enroll --site %q` as %s", configuration.Site, configuration.GetKeyPath()),
 					"%s admits only enrolled gateways: %v", address, err)
 			}
 			var session *transport.Session
