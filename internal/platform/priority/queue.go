@@ -39,6 +39,8 @@ func getSlack(workBytes int64) time.Duration {
 type Queue[T any] struct {
 	// CapacityBytes, if set, replaces the default bound on the cost of the running jobs.
 	CapacityBytes int64
+	// MinCostBytes, if set, replaces the least cost of a running job, which bounds the number of small ones.
+	MinCostBytes int64
 
 	owners map[string]*owner[T]
 	// waiting has the owners with queued jobs, in the order of their turns.
@@ -65,11 +67,10 @@ type Job[T any] struct {
 
 	owner     *owner[T]
 	sizeBytes int64
+	costBytes int64
 	deadline  time.Time
 	number    uint64
 }
-
-func (j *Job[T]) getCostBytes() int64 { return min(j.sizeBytes, maxCostBytes) }
 
 // NewContext returns a context whose requests have the priority of the running job.
 func (j *Job[T]) NewContext(ctx context.Context) context.Context {
@@ -93,6 +94,7 @@ func (q *Queue[T]) Add(ownerName string, sizeBytes int64, dueTime time.Time, val
 	}
 	q.jobCount++
 	job := &Job[T]{Value: value, owner: o, sizeBytes: max(sizeBytes, minCostBytes), deadline: dueTime.Add(getSlack(sizeBytes)), number: q.jobCount}
+	job.costBytes = min(max(sizeBytes, cmp.Or(q.MinCostBytes, minCostBytes)), maxCostBytes)
 	o.queued.ReplaceOrInsert(job)
 	o.workBytes += job.sizeBytes
 	return job
@@ -122,7 +124,7 @@ func (q *Queue[T]) Start() *Job[T] {
 		q.waiting = append(q.waiting, o)
 	}
 	job.IsRunning, job.OtherWorkBytes = true, o.workBytes-job.sizeBytes
-	q.addRunningBytes(job, job.getCostBytes())
+	q.addRunningBytes(job, job.costBytes)
 	return job
 }
 
@@ -147,7 +149,7 @@ func (q *Queue[T]) addRunningBytes(job *Job[T], costBytes int64) {
 func (q *Queue[T]) Remove(job *Job[T]) {
 	o := job.owner
 	if job.IsRunning {
-		q.addRunningBytes(job, -job.getCostBytes())
+		q.addRunningBytes(job, -job.costBytes)
 	} else if o.queued.Delete(job); o.queued.Len() == 0 {
 		q.removeWaiting(o)
 	}

@@ -22,7 +22,7 @@ func TestSaveDoesNotWaitForAnotherOwnersCopy(t *testing.T) {
 			q.Add("ana", sizeBytes, time.Unix(0, 0), "copy")
 		}
 		copies := startAll(&q)
-		require.EqualValues(t, defaultCapacityBytes, int64(len(copies))*copies[0].getCostBytes())
+		require.EqualValues(t, defaultCapacityBytes, int64(len(copies))*copies[0].costBytes)
 		require.Greater(t, copies[0].OtherWorkBytes, int64(defaultCapacityBytes))
 		save := q.Add("ben", 50<<20, time.Unix(1000, 0), "save")
 		require.Equal(t, []*Job[string]{save}, startAll(&q))

@@ -14,6 +14,8 @@ const (
 	burstGap = time.Second
 	// maxInteractiveBytes is the most other work in a burst that is not bulk traffic.
 	maxInteractiveBytes = 4 << 20
+	// minTaskCostBytes lets 2,048 small files upload at once. The feed's commit window admits fewer if they only queue.
+	minTaskCostBytes = 16 << 10
 	// burstPruneInterval is the number of bursts after which the ended ones are forgotten.
 	burstPruneInterval = 1024
 )
@@ -37,6 +39,10 @@ type fairQueue struct {
 	racing     priority.Queue[*task]
 	bursts     map[string]burst
 	burstCount int
+}
+
+func newFairQueue() fairQueue {
+	return fairQueue{Queue: priority.Queue[*task]{MinCostBytes: minTaskCostBytes}, bursts: map[string]burst{}}
 }
 
 type burst struct {

@@ -102,7 +102,7 @@ type scheduler struct {
 func newScheduler(runtime platform.Runtime, planTask taskPlanner) *scheduler {
 	return &scheduler{
 		runtime: runtime, planTask: planTask, group: platform.NewGroup(runtime), timersChanged: platform.NewSignal(runtime),
-		tasks: map[target]*task{}, queue: fairQueue{bursts: map[string]burst{}},
+		tasks: map[target]*task{}, queue: newFairQueue(),
 		unplanned: map[uint64][]*task{}, waitState: newWaitState(),
 		timers: btree.NewG(16, func(a, b timer) bool {
 			return a.deadline.Before(b.deadline) || a.deadline.Equal(b.deadline) && a.number < b.number
