@@ -56,9 +56,23 @@ With `--size 20 --no-sequencer`, the saver received 18.7 to 19.2 MiB before and 
 | 51d33282 | 269, 236, 260 | 1,144, 1,070, 1,248 | 3,289, 2,128, 2,422 | 2,429, 1,713, 2,105 | 9.7 to 10.5 |
 | 596aac13 | 241, 247, 251 | **481, 520, 518** | 998, 1,176, 1,210 | 915, 753, 884 | 7.3 to 8.3 |
 
-The first run of 596aac13 failed with one needless conflict copy.
+The first run of 596aac13 failed with a needless conflict copy of one file. Its logs were not kept, and eight more runs had none, so the cause is unknown.
+Six of those had debug logs, 42 s and 2,890 to 3,211 probes. Their p99 was 491, 486 and 461 ms for 596aac13, and 573, 486 and 476 ms for f2566636.
 
 On three sites and three busy cores, one run of about 1,000 probes each, p99 was 976 ms before, 623 with the late check, 671 and 481 with recent bases, and 524 with the fetched manifest. Stalls of the shared disk and the draw of a few very large files exceed those differences.
+
+## What stands between this and 0.50 s in every run
+
+The slowest 1.5% of those six runs are of three kinds.
+
+| Kind | Share | Where the time goes |
+|---|---|---|
+| A new file at a far office that was not pushed | About two in five | It is listed after 300 to 450 ms, and its fetch takes another round trip. A directory's files are pushed only to offices that have saved there within an hour |
+| An edit of a large file | About one in three | 150 to 300 ms pass between the put's arrival and the entry's write: the slowest of many base reads, and then the slowest of the packs' puts. The store's p99 is five times its median |
+| A file whose floor exceeds 400 ms | About one in seven | Its read on the LAN |
+
+A relay now repeats a base read after 40 ms instead of 120, from a separate budget, so that stragglers among the puts keep theirs. In `BenchmarkReadBases`, with 12 packs and three runs, p50 fell from 91 to 92 ms to 72 to 73, and p90 from 142 to 149 to 99 to 102.
+The load was not measured again. Pushing to offices that read a directory was not tried: it trades bytes on every link.
 
 ## Checks
 

@@ -61,7 +61,7 @@ func (s *Server) readBaseObject(ctx context.Context, key, versionID string, grou
 		first, last := group[0], group[len(group)-1]
 		request.Offset, request.Length = first.Offset, last.Offset+last.StoredSize-first.Offset
 	}
-	return s.execute(ctx, request, nil)
+	return s.executeHedged(ctx, request, nil, s.baseHedging)
 }
 
 func (s *Server) readPackedBases(ctx context.Context, group []*record.Chunk) (baseDecoder, error) {

@@ -33,6 +33,8 @@ const (
 	hedgeBytesPerSecond = 20 << 20
 	// Repetitions have a budget, because they would otherwise triple the load on a store that is slow from load.
 	hedgeBudgetBytesPerSecond, hedgeBudgetBytes = 2 << 20, 32 << 20
+	// A delta waits for the slowest of many small reads, so those are repeated sooner, from a budget of their own.
+	baseHedgeDelay, baseHedgeBudgetBytesPerSecond = 40 * time.Millisecond, 8 << 20
 	// maxStoreSilence is how long the store may answer nothing before a relay gives its requests back. Any less would
 	// send each request to a store that is only slow along several routes in turn.
 	maxStoreSilence = objectstore.UnreachableAfter
@@ -41,6 +43,12 @@ const (
 	// maxBodyBytes leaves room for the header in one message.
 	maxBodyBytes = transport.MaxMessageBytes - 64<<10
 )
+
+// hedgePolicy says when a store request is repeated. budget counts bytes.
+type hedgePolicy struct {
+	minDelay time.Duration
+	budget   *rate.Limiter
+}
 
 // ServerConfig configures a Server.
 type ServerConfig struct {
@@ -58,9 +66,9 @@ type ServerConfig struct {
 type Server struct {
 	ServerConfig
 	// Counter counts the relayed requests.
-	Counter     *objectstore.Counter
-	monitor     *objectstore.Monitor
-	hedgeBudget *rate.Limiter
+	Counter              *objectstore.Counter
+	monitor              *objectstore.Monitor
+	hedging, baseHedging hedgePolicy
 	// PushedBytes counts the packs pushed to gateways.
 	PushedBytes atomic.Int64
 
@@ -83,8 +91,10 @@ type Server struct {
 func NewServer(config ServerConfig) *Server {
 	counter := objectstore.NewCounter(config.Bucket)
 	return &Server{
-		ServerConfig: config, Counter: counter, monitor: objectstore.NewMonitor(counter, platform.System{}), hedgeBudget: rate.NewLimiter(hedgeBudgetBytesPerSecond, hedgeBudgetBytes),
-		id: platform.NewID(platform.System{}), uploads: uploadTable{byKey: map[string]*upload{}}, subscribers: map[uint64]*subscriber{}, peers: map[string]*peer{},
+		ServerConfig: config, Counter: counter, monitor: objectstore.NewMonitor(counter, platform.System{}),
+		hedging:     hedgePolicy{hedgeDelay, rate.NewLimiter(hedgeBudgetBytesPerSecond, hedgeBudgetBytes)},
+		baseHedging: hedgePolicy{baseHedgeDelay, rate.NewLimiter(baseHedgeBudgetBytesPerSecond, hedgeBudgetBytes)},
+		id:          platform.NewID(platform.System{}), uploads: uploadTable{byKey: map[string]*upload{}}, subscribers: map[uint64]*subscriber{}, peers: map[string]*peer{},
 		peerWarnings: rate.Sometimes{Interval: time.Minute}, checks: platform.NewSemaphore(platform.System{}, maxActiveCheckCount),
 		rebuilding: semaphore.NewWeighted(maxRebuildBytes), verifier: cache.NewPackVerifier(platform.System{}), recentPacks: newRecentPacks(),
 	}
@@ -166,7 +176,11 @@ func (s *Server) checkVolume(volumeID uint64) error {
 	return nil
 }
 
-func (s *Server) execute(ctx context.Context, request *relaypb.Request, body []byte) (_ objectstore.Object, err error) {
+func (s *Server) execute(ctx context.Context, request *relaypb.Request, body []byte) (objectstore.Object, error) {
+	return s.executeHedged(ctx, request, body, s.hedging)
+}
+
+func (s *Server) executeHedged(ctx context.Context, request *relaypb.Request, body []byte, policy hedgePolicy) (_ objectstore.Object, err error) {
 	if err := s.checkVolume(request.VolumeId); err != nil {
 		return objectstore.Object{}, err
 	}
@@ -187,9 +201,9 @@ func (s *Server) execute(ctx context.Context, request *relaypb.Request, body []b
 	})
 	defer cancel()
 	sizeBytes := len(body) + int(request.Length)
-	delay := hedgeDelay + time.Duration(sizeBytes)*time.Second/hedgeBytesPerSecond
+	delay := policy.minDelay + time.Duration(sizeBytes)*time.Second/hedgeBytesPerSecond
 	object, err := objectstore.Hedge(ctx, platform.System{}, delay, func(ctx context.Context) (objectstore.Object, error) {
-		if objectstore.GetAttemptIndex(ctx) > 0 && !s.hedgeBudget.AllowN(time.Now(), max(sizeBytes, bandwidth.QuantumBytes)) {
+		if objectstore.GetAttemptIndex(ctx) > 0 && !policy.budget.AllowN(time.Now(), max(sizeBytes, bandwidth.QuantumBytes)) {
 			return objectstore.Object{}, errors.New("the budget for repeated requests is spent")
 		}
 		return sendToStore(ctx, s.monitor, request, body)
