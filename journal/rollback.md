@@ -19,7 +19,8 @@ A follower checked its cursor only at its start. After that, the 404 behind a lo
 
 - A sequencer that starts after the rollback sees an intact feed. So a gateway uses a sequencer only once that has reached the position which the gateway had when it dialed.
 - A damaged batch is no rollback, nor is a snapshot's cursor checked: `verify --repair` writes a snapshot to pass such a batch, and needs appends for that.
-- A hold starts the checks of packs, since an unstored save's packs may have gone with the batches.
+- A hold starts the checks of packs, since an unstored save's packs may have gone with the batches. At first those checks skipped packs that had just been sent to a relay.
+  A model tester then lost 5 of 6 saves in a failback, because the relay had stored them in the interim bucket (rollback-1). While packs are checked, there is now no early commit, and every pack is looked up.
 - The idle poll went from 1.1 to 1.15 s, to stay under one request a second.
 - A standby sequencer that was one batch behind refilled the lost sequence in the 100 ms after the active one had noticed, and then exited with a broken chain. It now checks as soon as a gateway reports a batch that it cannot read, and holds instead of exiting.
   The refill can still happen in that window. Delaying its appends for a gateway's position was rejected: one gateway that is ahead would stop all.
@@ -33,6 +34,7 @@ Only a gateway's index knows those changes, and the manual said to discard it. `
 - **Which side is newer?** Another office may already have saved on the restored bucket, so neither times nor generations tell. A first pass finds the highest sequence of a row that is equal in both.
   The feeds agree up to it, and a differing entry beyond it is lost. A save just before the backup that was replaced after the restore can be named needlessly; none is missed.
   The change log would be exact, but reaches back only to the last snapshot.
+- **A renamed and saved file** appears as a delete and a save, which hid its lost revocation (rollback-2). The comparison now follows the tombstones to the file's last name.
 - **An unreachable store** used to be allowed. That would be a silent route, so it now needs `--no-compare`.
 - **The ordinary rebuild** costs three requests more. The comparison runs only if the bucket lacks the cursor, and not for batches that a fork's repair has displaced.
   Those must lead back to the feed by their hashes: at first only the cursor's own batch was looked for, which hid a gap before it.

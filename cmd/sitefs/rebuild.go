@@ -47,7 +47,8 @@ bucket lacks, copies the lost saves that are cached, and exits with code 3.`,
 			summary, err = reportLostChanges(c, stopped, cmp.Or(outputDirectory, configuration.StateDirectory))
 		}
 		if err != nil && !errors.Is(err, errProblems) {
-			return fmt.Errorf("the index is kept, since it was not compared with the bucket (see --no-compare): %w", err)
+			command.PrintErrln("The index is kept, since it was not compared with the bucket (see --no-compare).")
+			return err
 		}
 		if err := stopped.DiscardIndex(); err != nil {
 			return err

@@ -64,11 +64,11 @@ func (c *Client) commitChain(ctx context.Context, puts []EntryPut, delegationCou
 	if err := c.WaitWhileHeld(ctx, pending.headers); err != nil { // Before it takes a part of the commit window.
 		return 0, err
 	}
-	if err := c.checkPacks(ctx, pending); err != nil {
-		return 0, err
-	}
 	defer c.startIntentRenewal(ctx, puts)()
 	if err := c.commitEarly(ctx, pending); err != nil {
+		return 0, err
+	}
+	if err := c.checkPacks(ctx, pending); err != nil {
 		return 0, err
 	}
 	if pending.leaveWindow, err = c.admitCommit(ctx); err != nil {
@@ -96,14 +96,15 @@ func (c *Client) commitChain(ctx context.Context, puts []EntryPut, delegationCou
 
 // chain tracks one CommitChain call against the local index.
 type chain struct {
-	index           Index
-	puts            []EntryPut
-	headers         []*record.EntryHeader
-	deltas          []putDelta // Empty for a put that is sent whole.
-	decidedCount    int
-	hasLost         bool
-	hasCheckedPacks bool
-	err             error
+	index        Index
+	puts         []EntryPut
+	headers      []*record.EntryHeader
+	deltas       []putDelta // Empty for a put that is sent whole.
+	decidedCount int
+	hasLost      bool
+	err          error
+	// checkedPacksSince is the start of the checks after which all packs were found.
+	checkedPacksSince *PackCheckStart
 	// hasNamedPuts is set if a commit has only named a put, and isSentWhole once none may.
 	hasNamedPuts, isSentWhole bool
 	// leaveWindow gives up the chain's part of the commit window.

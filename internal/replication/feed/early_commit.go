@@ -8,7 +8,8 @@ import (
 
 // A gateway learns that a pack is stored one round trip after the relay does. So it sends an early commit right
 // behind its last pack, and the sequencer asks the relay. The ordinary commit follows in any case, and shares
-// the early one's puts if those were made.
+// the early one's puts if those were made. There is no early commit while packs are checked, since a relay
+// may have stored them in a bucket that was replaced afterwards.
 
 func hasPendingPacks(put EntryPut) bool { return len(put.PendingPackIDs) > 0 }
 
@@ -20,7 +21,7 @@ func (c *Client) commitEarly(ctx context.Context, pending *chain) error {
 	if err := c.waitToStartPut(ctx, pending.headers...); err != nil {
 		return err
 	}
-	if s := c.getActiveSession(); s != nil && !c.tuning.DisableEarlyCommit && !pending.isDone() && c.canDelegate(pending.getRemaining()) {
+	if s := c.getActiveSession(); s != nil && !c.tuning.DisableEarlyCommit && !c.mustCheckPacks() && !pending.isDone() && c.canDelegate(pending.getRemaining()) {
 		commit := c.newCommit(pending)
 		for index, put := range pending.getRemaining() {
 			commit.Puts[index].PendingPackIds = put.PendingPackIDs

@@ -54,17 +54,18 @@ func (c *Client) mustCheckPacks() bool {
 	return false
 }
 
-// checkPacks fails if a collection may have passed over this site, and a stored pack that pending names is missing.
+// checkPacks fails if a collection may have passed over this site or the bucket was rolled back, and a pack that pending
+// names is missing. The uploads of those packs must have ended.
 func (c *Client) checkPacks(ctx context.Context, pending *chain) error {
-	if pending.hasCheckedPacks || !c.mustCheckPacks() {
+	start := c.packCheckStart.Load()
+	if pending.checkedPacksSince == start || !c.mustCheckPacks() {
 		return nil
 	}
 	var packIDs [][]byte
-	for index, header := range pending.headers {
+	for _, header := range pending.headers {
 		for _, manifest := range header.Manifests {
 			for _, chunk := range manifest.Chunks {
-				isPending := slices.ContainsFunc(pending.puts[index].PendingPackIDs, func(id []byte) bool { return slices.Equal(id, chunk.PackId) })
-				if len(chunk.PackId) > 0 && !isPending {
+				if len(chunk.PackId) > 0 {
 					packIDs = append(packIDs, chunk.PackId)
 				}
 			}
@@ -82,12 +83,13 @@ func (c *Client) checkPacks(ctx context.Context, pending *chain) error {
 		return err
 	}
 	missingIDs := slices.DeleteFunc(packIDs, func(id []byte) bool { return id == nil })
-	if pending.hasCheckedPacks = len(missingIDs) == 0; pending.hasCheckedPacks {
+	if len(missingIDs) == 0 {
+		pending.checkedPacksSince = start
 		return nil
 	}
 	if c.config.OnMissingPacks != nil {
 		c.config.OnMissingPacks(missingIDs)
 	}
 	// The error has no class: the content is not damaged, and the caller prepares it again.
-	return fmt.Errorf("a pack was collected while this site was retired: %s is missing", record.FormatPackKey(missingIDs[0]))
+	return fmt.Errorf("%s is missing, after a collection while this site was retired or a rollback of the bucket", record.FormatPackKey(missingIDs[0]))
 }

@@ -105,6 +105,9 @@ func (c *comparison) compareEntry(key namespace.Key) error {
 		if isReported, err := c.isReportedAsRename(restored, version.MovedTo); isReported || err != nil {
 			return err
 		}
+		if err := c.reportMovedAccess(restored, version.MovedTo); err != nil {
+			return err
+		}
 		changes = []Change{newVersionChange(KindDelete, version)}
 	case !isLater || namespace.HaveSameContent(version, restored.GetVersion()):
 		if !isRestoredLive {
@@ -171,6 +174,29 @@ func (c *comparison) isReportedAsRename(restored *record.Entry, movedTo *record.
 	source, err := c.findRenameSource(destination.GetVersion())
 	isReported := source != nil && namespace.GetEntryKey(source) == namespace.GetEntryKey(restored) && !namespace.HaveSameContent(destination.Version, replaced.GetVersion())
 	return isReported, cmp.Or(ownErr, restoredErr, err)
+}
+
+// reportMovedAccess visits the access change of the file of restored, if it was moved and is not reported as a rename.
+// It follows the tombstones from movedTo, which may be nil.
+func (c *comparison) reportMovedAccess(restored *record.Entry, movedTo *record.FileName) error {
+	for isVisited := map[namespace.Key]bool{}; movedTo != nil && !isVisited[namespace.GetNameKey(movedTo)]; {
+		key := namespace.GetNameKey(movedTo)
+		isVisited[key] = true
+		moved, err := c.own.Index.GetEntry(key)
+		if err != nil {
+			return err
+		}
+		if movedTo = moved.GetVersion().GetMovedTo(); !namespace.IsLive(moved.GetVersion()) {
+			continue
+		}
+		path, ownErr := c.own.GetChildPath(key.DirectoryID, moved.Version.Name)
+		restoredPath, restoredErr := c.restored.GetChildPath(restored.DirectoryId, restored.Version.Name)
+		if err := cmp.Or(ownErr, restoredErr); err != nil {
+			return err
+		}
+		return c.report(path, restoredPath, listAccessChanges(moved.Version.Metadata, restored.Version.Metadata)...)
+	}
+	return nil
 }
 
 // listAccessChanges returns the change that gave own its security descriptor, unless restored has or follows that.
