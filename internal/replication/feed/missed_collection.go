@@ -91,5 +91,5 @@ func (c *Client) checkPacks(ctx context.Context, pending *chain) error {
 		c.config.OnMissingPacks(missingIDs)
 	}
 	// The error has no class: the content is not damaged, and the caller prepares it again.
-	return fmt.Errorf("%s is missing, after a collection while this site was retired or a rollback of the bucket", record.FormatPackKey(missingIDs[0]))
+	return fmt.Errorf("a pack was collected while this site was retired, or lost in a rollback of the bucket: %s is missing", record.FormatPackKey(missingIDs[0]))
 }
