@@ -74,6 +74,11 @@ The slowest 1.5% of those six runs are of three kinds.
 A relay now repeats a base read after 40 ms instead of 120, from a separate budget, so that stragglers among the puts keep theirs. In `BenchmarkReadBases`, with 12 packs and three runs, p50 fell from 91 to 92 ms to 72 to 73, and p90 from 142 to 149 to 99 to 102.
 The load was not measured again. Pushing to offices that read a directory was not tried: it trades bytes on every link.
 
+## A loss that the first version had
+
+A relay counted every pack that it put as verified. The repair of a missing pack is such a put, with zeros for the chunks that its gateway lacks, so a later save passed its check on those zeros.
+A model tester found it: `damage/relay_trusts_partly_repaired_pack.py`. The simulation's relay records no puts. A relay now records only the packs that it rebuilds from a difference, and reads the others once.
+
 ## Checks
 
 A quarter of the simulation's seeds end by rewriting a file whose pack is damaged, with an outage, a kill or a power loss around the commit, and a lost cache. Three mutations fail there: no resumption, no retry, and ranges that ignore the pack's version.

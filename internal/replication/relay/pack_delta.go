@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -69,7 +70,11 @@ func (s *Server) executeDeltaPut(ctx context.Context, request *relaypb.Request, 
 		return objectstore.Object{}, err
 	}
 	request.IsPut = true
-	return s.execute(ctx, request, body)
+	object, err := s.execute(ctx, request, body)
+	if err == nil { // A pack that arrives whole is not recorded, since it may be a repair with zeros for its lost chunks.
+		s.verifier.AddRange(strings.TrimPrefix(request.Key, s.Prefix), object.Version, 0, int64(len(body)))
+	}
+	return object, err
 }
 
 func (s *Server) rebuildPack(ctx context.Context, parsed *packdelta.Pack) ([]byte, error) {

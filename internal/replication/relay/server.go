@@ -211,7 +211,6 @@ func (s *Server) executeHedged(ctx context.Context, request *relaypb.Request, bo
 	if errors.Is(err, context.Canceled) {
 		err = fmt.Errorf("the store has not answered within %s", silenceLimit)
 	} else if err == nil && request.IsPut {
-		s.verifier.AddRange(strings.TrimPrefix(request.Key, s.Prefix), object.Version, 0, int64(len(body)))
 		s.recentPacks.addPack(request.Key, body)
 	}
 	return object, err

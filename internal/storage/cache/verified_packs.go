@@ -17,7 +17,7 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// The bytes of one version of an object do not change. So a range of a pack that a process has put, or read and hashed, is
+// The bytes of one version of an object do not change. So a range of a pack that a process has built and put, or read and hashed, is
 // intact for as long as that version is current, which a GET of one byte shows.
 
 const (
