@@ -28,7 +28,9 @@ type Window struct {
 
 	mu                    sync.Mutex
 	usedBytes, limitBytes int64
-	waiters               []*windowWaiter // By rank, deadline and arrival.
+	// wasSlow is set once a request has exceeded targetDuration.
+	wasSlow bool
+	waiters []*windowWaiter // By rank, deadline and arrival.
 }
 
 type windowWaiter struct {
@@ -81,7 +83,7 @@ func (w *Window) Release(size int64, duration time.Duration) {
 	mayGrow := w.growsWhenIdle || 2*w.usedBytes >= w.limitBytes
 	w.usedBytes -= size
 	if duration > w.targetDuration {
-		w.limitBytes = max(w.limitBytes-size/2, w.minBytes)
+		w.limitBytes, w.wasSlow = max(w.limitBytes-size/2, w.minBytes), true
 	} else if duration > 0 && mayGrow {
 		w.limitBytes = min(w.limitBytes+size/2, w.maxBytes)
 	}
@@ -99,7 +101,7 @@ func (w *Window) GetUsedBytes() int64 {
 func (w *Window) HasShrunk() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.limitBytes <= w.maxBytes*3/4
+	return w.wasSlow && w.limitBytes <= w.maxBytes*3/4
 }
 
 func (w *Window) hasRoom(waiter *windowWaiter) bool {

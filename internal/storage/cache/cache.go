@@ -159,6 +159,8 @@ type Cache struct {
 	tasks       *platform.Group
 
 	uploadWindow, downloadWindow *priority.Window
+	// directDownloadWindow replaces downloadWindow without a relay. See selectDownloadWindow.
+	directDownloadWindow *priority.Window
 	// receiveCount grows while bytes of any download arrive.
 	receiveCount                atomic.Int64
 	pulls                       pullQueue
@@ -237,7 +239,8 @@ func Open(config Config) (*Cache, error) {
 		config: config, sizes: chunker.Sizes{AverageBytes: config.ChunkBytes},
 		spaceFreed: platform.NewSignal(config.Runtime), workAdded: platform.NewSignal(config.Runtime),
 		uploadWindow: priority.NewWindow(config.Runtime, config.TransferWindowBytes*3/2), downloadWindow: priority.NewWindow(config.Runtime, config.TransferWindowBytes),
-		contents: map[uint64]*localContent{}, isRecovering: true, tasks: platform.NewGroup(config.Runtime), pendingPins: map[string]uint64{},
+		directDownloadWindow: priority.NewGrowingWindow(config.Runtime, config.TransferWindowBytes/4, config.TransferWindowBytes, priority.TargetRequestDuration),
+		contents:             map[uint64]*localContent{}, isRecovering: true, tasks: platform.NewGroup(config.Runtime), pendingPins: map[string]uint64{},
 		prehashers: lru.New[uint64, *prehasher](maxPrehashedChunks, nil),
 		views:      lru.New[slab.Key, *view](maxViewCost, nil), flights: map[slab.Key]*flight{}, holds: map[holdKey]hold{},
 		largeManifestFetches: platform.NewSemaphore(config.Runtime, maxLargeManifestFetchCount),

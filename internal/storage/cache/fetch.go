@@ -191,13 +191,27 @@ func (r *chunkRequest) canAppend(chunk *record.Chunk, maxBytes int64) bool {
 	return bytes.Equal(first.PackId, chunk.PackId) && first.Offset+r.size == chunk.Offset && r.size+chunk.StoredSize <= maxBytes
 }
 
-// requestChunks returns a flight for each of the chunks at indexes. windowBytes, if not nil, is the
-// part of the download window that the caller holds. It is released as the requests end.
-func (c *Cache) requestChunks(v *view, indexes []int, workBytes int64, windowBytes *int64, isSpeculative bool) []*flight {
+// windowShare is the part of a download window that a caller holds.
+type windowShare struct {
+	window    *priority.Window
+	sizeBytes int64
+}
+
+// selectDownloadWindow returns a window that grows only with the link's rate, unless a relay carries the downloads. Without one,
+// each request has a TCP connection, and a full window of them starve each other on a slow link (journal/pulled-packs.md).
+func (c *Cache) selectDownloadWindow() *priority.Window {
+	if c.config.ArePacksForwarded != nil && !c.config.ArePacksForwarded() {
+		return c.directDownloadWindow
+	}
+	return c.downloadWindow
+}
+
+// requestChunks returns a flight for each of the chunks at indexes. share, which may be nil, is released as the requests end.
+func (c *Cache) requestChunks(v *view, indexes []int, workBytes int64, share *windowShare, isSpeculative bool) []*flight {
 	var requests []*chunkRequest
 	maxBytes := c.config.FetchBytes
-	if windowBytes != nil {
-		maxBytes = *windowBytes // The caller has chosen the size.
+	if share != nil {
+		maxBytes = share.sizeBytes // The caller has chosen the size.
 	}
 	flights := make([]*flight, len(indexes))
 	c.mu.Lock()
@@ -219,18 +233,18 @@ func (c *Cache) requestChunks(v *view, indexes []int, workBytes int64, windowByt
 	c.mu.Unlock()
 	for _, request := range requests {
 		v.requestedBytes.Add(request.size)
-		if windowBytes != nil {
-			*windowBytes -= request.costBytes
+		if share != nil {
+			share.sizeBytes -= request.costBytes
 		}
 		c.startTask(func() {
 			duration := c.runChunkRequest(v.manifest, request)
-			if windowBytes != nil {
-				c.downloadWindow.Release(request.costBytes, duration)
+			if share != nil {
+				share.window.Release(request.costBytes, duration)
 			}
 		})
 	}
-	if windowBytes != nil {
-		c.downloadWindow.Release(*windowBytes, 0)
+	if share != nil {
+		share.window.Release(share.sizeBytes, 0)
 	}
 	return flights
 }

@@ -173,11 +173,12 @@ func (c *Cache) prefetchChunks(ctx context.Context, v *view, first, end int, rem
 	if objectstore.IsForeground(ctx) && priority.GetWorkBytes(ctx) <= c.config.PackBytes { // Prefetches may hold the whole window.
 		return c.requestChunks(v, missing, 0, nil, isSpeculation(ctx)), nil
 	}
-	if err := c.downloadWindow.Acquire(ctx, size, remainingBytes); err != nil {
+	window := c.selectDownloadWindow()
+	if err := window.Acquire(ctx, size, remainingBytes); err != nil {
 		return nil, err
 	}
 	missing = slices.DeleteFunc(missing, isCached) // Reads and pushes have gone on during the wait.
-	return c.requestChunks(v, missing, priority.GetWorkBytes(ctx), &size, isSpeculation(ctx)), nil
+	return c.requestChunks(v, missing, priority.GetWorkBytes(ctx), &windowShare{window, size}, isSpeculation(ctx)), nil
 }
 
 // Fetch brings all of content into the cache, as far as the cache can hold it.
@@ -211,7 +212,7 @@ func (c *Cache) isInlineMissing(v *view) bool {
 // a link equally, so fewer and larger requests leave more of it to small files. Slow requests may
 // instead be limited per connection, and a short fetch still gets two (journal/full-sizes.md).
 func (c *Cache) chooseRequestBytes(fetchBytes int64) int64 {
-	if c.downloadWindow.HasShrunk() {
+	if c.selectDownloadWindow().HasShrunk() {
 		return c.config.FetchBytes
 	}
 	return max(min(fetchBytes/2, c.config.PackBytes), c.config.FetchBytes)
