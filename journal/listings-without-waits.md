@@ -1,0 +1,55 @@
+# Listings that do not wait, and opens that stream
+
+## The problem
+
+An office keeps the last version of a file that it has whole, so that an outage leaves the file readable. Once a listing has described the
+next version, no open may return the earlier one. So a listing first waited for the download: 3 s, and from the 17th second up to 24 s.
+Opens waited too, and then returned the old version, which invites a conflict.
+
+`sitefs-testbed large-save --size 96 --write-rate 4 --reader-link 20:20:20 --open-after 1s --listings`, one run each, on three cores of a busy machine:
+
+| | First byte | Opens that got the old version | Listings: p50, p99, maximum | Whole file; floor 16.4 s |
+|---|---|---|---|---|
+| 5c889882 | 31.2 s | 6 | 1.9 ms, 14.7 s, 14.8 s | 33.0 s |
+| This change, with [pulled packs](pulled-packs.md) | under 0.01 s | 0 | 1.3 ms, 6.6 ms, 12.3 ms | 21.7 s |
+
+The first bytes had been pushed while the file was written. With a writer of 110 MiB/s the first byte took 0.17 s and listings 10.3 ms at p99, over a download
+of 44 s that passes the 30 s bound. The two changes were measured only together. The first byte and the listings are this one's; a prototype of the other alone gave 23.1 s for the whole file.
+
+## The design
+
+The code first moved from `vfs` to `filesystem/fallback`, with the same totals for 300 seeds in each of three modes.
+
+- **A listing describes the cached version** while the next one arrives. The gateway remembers the device, whose read-only opens then get that version at once.
+  Only that device is bound, since everyone else is better served by the new version.
+- **The grace ends when the version is whole, or at the 30 s bound.** The bound counts from the put, whose time a gateway does not know. The save time is never later, so the grace
+  ends 29 s after it, but 20 to 28 s after the arrival whatever the clocks say. A fixed 20 s would fail two existing scripts, which expect downloads of 20 and 25 s to be whole when they are first listed.
+  The cost: if the author's clock is ahead by about the feed's delay, and that is over 2 s, a listing can be late by the difference.
+- **Each version has its own deadline.** Before, a file that was saved again during each download kept the deadline of the first version.
+- **An outage renews the grace,** because the bound applies to a connected office.
+- **A user who is reading the new version and lists it** gets its size, and that ends the grace for all. Describing the cached one would go backwards for that user, and would shrink the file under a Linux client's
+  open descriptor. Describing the new one to that user alone would let a listing of it be followed by the old one.
+- **An open that lacks over 32 MiB is answered at once.** It fetches the manifest first, since an edit of a large file otherwise counts as missing altogether.
+  If the link has been silent for a second, it waits as before, and so finds the outage.
+- **The first notification stays,** at the arrival, and listers get a second one. Deferring it would keep clients with leases from asking for the new version.
+
+## The waits that remain
+
+| Case | Why | Test that needs it |
+|---|---|---|
+| The version is over 30 s old and was not being fetched, as for a file unused for 3 days | The cached version is a wrong answer on a live link, and the new one is unreadable on a dead one. Only the link can tell which it is | `TestListingBeforeOutageDetectionKeepsFallback`, `listing_in_outage_makes_cached_file_unreadable.py` |
+| The link has been silent for a second when the grace ends | The same | None |
+| The version was saved before the gateway started, or does not directly follow the version served | After a restore from an old disk, clients may have seen it already. A skipped version may be overdue | None |
+| The store is failing the fetch of a version under 17 s old: 3 s, once | Only the test, which expects the new size as soon as the store has recovered | `TestListingDescribesTheVersionThatOpensGet` |
+
+## What failed
+
+- Skipping the wait for any fetch that had run for 6 s failed `rename_in_outage_makes_listed_file_unreadable.py`. Its gateway had started under 20 s before, so the version had no grace at all. A version that is saved
+  after the start now has one.
+- After the bound, a listing describes a version that is not whole, and an outage then makes the file unreadable. That is [edits1-9](bugs/edits1-9.md), which now begins at 20 to 28 s without a wait.
+- [K28](bugs/K28.md) remains for up to 32 MiB, where an open still waits for the whole version.
+
+## Checks
+
+One simulated seed in four ends with three devices that list, copy and partly read a file while its versions cross a slow link, with an outage or a power loss in mid-transfer.
+Eight mutations each fail a check there within the first 53 seeds. The probe calls `vfs` as the file server does, and has no leases or client caches.
