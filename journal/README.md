@@ -35,6 +35,8 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Drafts: what other offices may see](drafts.md)
 - [One client and the journal](journal-shares.md)
 - [Reads in an outage](outage-reads.md)
+- [Listings that do not wait, and opens that stream](listings-without-waits.md)
+- [Pulling the packs that a link cannot take](pulled-packs.md)
 
 ## Storage
 

@@ -52,4 +52,6 @@ The code first moved from `vfs` to `filesystem/fallback`, with the same totals f
 ## Checks
 
 One simulated seed in four ends with three devices that list, copy and partly read a file while its versions cross a slow link, with an outage or a power loss in mid-transfer.
-Eight mutations each fail a check there within the first 53 seeds. The probe calls `vfs` as the file server does, and has no leases or client caches.
+Eight mutations each fail a check there. Once responses could overtake each other, 1 seed in 1,600 found a fault whose cause is in 5c889882 too: a user who had read part of
+the third version got the second when that became whole. The name's state now records the save time of what its partial readers have read. A search for that seed is too slow for CI, so a scenario test guards it.
+The probe calls `vfs` as the file server does, and has no leases or client caches.

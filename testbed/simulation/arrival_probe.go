@@ -72,7 +72,7 @@ func (p *arrivalProbe) run(writer *client) error {
 	p.scheduler.Sleep(p.drawDuration(2*time.Second, 30*time.Second))
 	link := &slowLink{byteDuration: p.drawDuration(3*time.Second, 50*time.Second) / (arrivingModulusCount * sizeModulus)}
 	p.slowLink = link
-	interruptStep, saveStep := p.random.IntN(40), p.random.IntN(40) // Half of them lie after the end.
+	interruptStep, saveStep := p.random.IntN(40), p.random.IntN(8) // Half of the interruptions lie after the end.
 	for step := 0; step < 20 && err == nil; step++ {
 		switch step {
 		case 0, saveStep:
@@ -130,14 +130,18 @@ func (p *arrivalProbe) interrupt() (err error) {
 
 // copyFile gets the size from a listing or from the attributes, and then may read the file.
 func (p *arrivalProbe) copyFile(s *session) error {
-	startTime := p.scheduler.Now()
+	startTime, wasReachable := p.scheduler.Now(), s.site.Monitor.IsReachable()
 	info, err := drawElement(p.simulation, s.listArrivingFile, s.queryArrivingFile)()
 	if err != nil {
 		return err
 	}
 	listedIndex, listingTime := p.findVersion(info.Size), p.scheduler.Now()
 	p.trace("%s has listed version %d", s.identity.User, listedIndex)
-	if p.checkOrder(s, listedIndex, "a listing"); !p.wasInterrupted {
+	// In an outage, a user who is refused the cached version is still given its size.
+	if listedIndex < p.minVersion || wasReachable && s.site.Monitor.IsReachable() {
+		p.checkOrder(s, listedIndex, "a listing")
+	}
+	if !p.wasInterrupted {
 		if listingTime-startTime > answerBound {
 			p.fail("a listing of %q has waited %v for the link", arrivingName, listingTime-startTime)
 		}

@@ -12,6 +12,9 @@ import (
 // slowLinkProgressInterval is how often a response on a slowLink reports that bytes have arrived.
 const slowLinkProgressInterval = 200 * time.Millisecond
 
+// overtakingRate is the fraction of the responses on a slowLink that pass its queue.
+const overtakingRate = 0.3
+
 // slowLink is a downlink that carries the packs that a gateway fetches, one request after the other.
 type slowLink struct {
 	byteDuration time.Duration
@@ -24,8 +27,13 @@ type slowLink struct {
 // receive returns once a response of sizeBytes has arrived. An outage ends it.
 func (l *slowLink) receive(ctx context.Context, receiver *process, sizeBytes int) error {
 	m := receiver.machine
-	l.idleTime = max(l.idleTime, m.scheduler.Now()) + time.Duration(sizeBytes)*l.byteDuration
-	for endTime := l.idleTime; m.scheduler.Now() < endTime; {
+	duration := time.Duration(sizeBytes) * l.byteDuration
+	l.idleTime = max(l.idleTime, m.scheduler.Now()) + duration
+	endTime := l.idleTime
+	if m.drawChance(overtakingRate) {
+		endTime = m.scheduler.Now() + duration
+	}
+	for m.scheduler.Now() < endTime {
 		if m.isCutOff() {
 			l.idleTime = 0
 			return errors.Join(platform.Sleep(ctx, receiver, requestTimeout), errTimeout)

@@ -232,6 +232,11 @@ func (s *Selector) SuspendGrace() {
 // checkArrival announces the end of each grace of key. It ends the entry once nobody would get the old version, and no fetch is pending.
 func (s *Selector) checkArrival(_ context.Context, key namespace.Key) (isDone bool) {
 	entry, now := s.arrivals.get(key), s.now()
+	isUnused := len(entry.listers) == 0 && !entry.wasOldServed
+	if isReachable := s.config.IsStoreReachable(); len(entry.versions) == 0 && entry.wasOldServed && !isReachable ||
+		len(entry.versions) > 0 && isUnused && isReachable && now.Before(entry.versions[0].listingDeadline) {
+		return false // A bulk change has an entry for each file, so most checks must not read the index.
+	}
 	state, head, err := s.getStateAndHead(key)
 	isListingOld := err == nil && entry.hasListingGrace(state.Served, head, now) && s.resolveFallback(state.Served, head) != nil
 	switch {

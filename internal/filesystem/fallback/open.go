@@ -114,6 +114,9 @@ func (s *Selector) RecordServed(ctx context.Context, key namespace.Key, served *
 		// A name without a version served is either unused, or has lost its file to a local delete.
 		isFirst := state.Served == nil && namespace.IsLive(head) && (state.Time == 0 || merge.IsSameDocument(head.Metadata, served.Metadata))
 		if err == nil && (head.GetSaveId() == served.SaveId || isLatest || isFirst) {
+			if head.GetSaveId() == served.SaveId {
+				state.PartialReadSaveTime = 0
+			}
 			if state.Served = served; !s.isSubscribed(state) { // An open alone starts no subscription.
 				state.UnopenedCount = unsubscribedCount
 			}

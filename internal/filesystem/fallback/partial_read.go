@@ -14,7 +14,7 @@ import (
 
 // listPartialReaders returns the users who have read part of a later version than state.Served.
 func listPartialReaders(state *record.NameState) []string {
-	if state.PartialReadFallbackId != state.Served.GetSaveId() {
+	if state.PartialReadFallbackId != state.Served.GetSaveId() && state.PartialReadSaveTime <= state.Served.GetSaveTime() {
 		return nil
 	}
 	return state.PartialReaders
@@ -33,16 +33,22 @@ func (s *Selector) IsRangeInFallback(key namespace.Key, head *record.Version, st
 	return isEqual
 }
 
-// RecordPartialReader durably refuses the fallback of key to user.
-func (s *Selector) RecordPartialReader(ctx context.Context, key namespace.Key, user string) error {
+// RecordPartialReader durably refuses the fallback of key to user, who has read part of head. That includes a version between the two.
+func (s *Selector) RecordPartialReader(ctx context.Context, key namespace.Key, head *record.Version, user string) error {
 	s.config.States.UpdateForRead(key.DirectoryID, func(t Transaction) error {
 		state, err := s.config.States.GetState(t.GetView(), key)
-		if readers := listPartialReaders(state); err == nil && !slices.Contains(readers, user) {
-			state.PartialReaders = append(readers, user)
-			state.PartialReadFallbackId = state.Served.GetSaveId()
+		if readers := listPartialReaders(state); err == nil && (!slices.Contains(readers, user) || state.PartialReadSaveTime < head.SaveTime) {
+			state.PartialReaders = append(slices.DeleteFunc(readers, func(other string) bool { return other == user }), user)
+			state.PartialReadFallbackId, state.PartialReadSaveTime = state.Served.GetSaveId(), max(state.PartialReadSaveTime, head.SaveTime)
 			t.PutUsedState(key, state)
 		}
 		return err
 	})
 	return s.config.States.Sync(ctx)
+}
+
+// CopyServed gives target the version served of source, and its partial readers.
+func CopyServed(target, source *record.NameState) {
+	target.Served, target.PartialReaders = source.Served, source.PartialReaders
+	target.PartialReadFallbackId, target.PartialReadSaveTime = source.PartialReadFallbackId, source.PartialReadSaveTime
 }

@@ -152,7 +152,9 @@ func (s *Selector) advanceServed(key namespace.Key, expected *record.NameState, 
 		// A local delete leaves no version served, before and after.
 		shown, err := t.GetView().Lookup(key)
 		if err == nil && (state.Served != nil || shown.Version.GetSaveId() == head.SaveId) {
-			state.Served = head
+			if state.Served = head; shown.Version.GetSaveId() == head.SaveId {
+				state.PartialReadSaveTime = 0
+			}
 			t.KeepServedAtSplit(key, state)
 			t.PutState(key, state)
 		}

@@ -37,7 +37,7 @@ func (s *Selector) carryNameState(source, destination namespace.Key, moved *reco
 		}
 		isWhole := !mayBeIncomplete(carried.Served, moved) || wasReplacedAt(source, carried.Served, shown.Version)
 		if isBetterFallback(carried.Served, state.Served, isWhole) {
-			state.Served, state.PartialReaders, state.PartialReadFallbackId = carried.Served, carried.PartialReaders, carried.PartialReadFallbackId
+			CopyServed(state, carried)
 		} else if state.Time >= carried.Time {
 			return nil
 		}

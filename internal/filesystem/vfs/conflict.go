@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/fallback"
 	"sitefs/internal/filesystem/localstate"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/staleness"
@@ -67,7 +68,7 @@ func (t *transaction) inheritArrival(save *staleness.Check, next *record.NameSta
 	state, err := localstate.GetNameState(t.View, cmp.Or(save.SourceKey, save.Key))
 	// The fallback may be an earlier file of the source name. checkFallback applies its own access rights.
 	if state.GetServed() != nil && !t.volume.config.Cache.IsCached(next.Served.Content) {
-		next.Served, next.PartialReaders, next.PartialReadFallbackId = state.Served, state.PartialReaders, state.PartialReadFallbackId
+		fallback.CopyServed(next, state)
 	}
 	isJudgedRemoval := save.Source != nil && namespace.IsDeletedName(save.Key.Name)
 	if cmp.Or(save.Source, t.volume.localState.NewSnapshot(state, save.Shown)).IsRecentArrival && !isJudgedRemoval {

@@ -11,9 +11,9 @@ import (
 
 // partialReadState holds the records that wait for a handle's reads. It is guarded by node.mu.
 type partialReadState struct {
-	// streamed is set if the handle reads a version as it arrives, and headKey until the user is recorded as a reader of that.
-	streamed *streamedVersion
-	headKey  *namespace.Key
+	// streamed is set if the handle reads a version as it arrives, and isUnrecorded until the user is recorded as a reader of that.
+	streamed     *streamedVersion
+	isUnrecorded bool
 	// use is set until the handle has read more than a header.
 	use *pendingUse
 }
@@ -29,10 +29,10 @@ func (h *fileHandle) checkPartialRead(ctx context.Context, offset, length int64)
 	h.node.mu.Lock()
 	state, head := h.partialRead, h.getSnapshot().Version
 	h.node.mu.Unlock()
-	if length == 0 || state.headKey == nil || h.volume.versions.IsRangeInFallback(*state.headKey, head, offset, offset+length) {
+	if length == 0 || !state.isUnrecorded || h.volume.versions.IsRangeInFallback(state.streamed.key, head, offset, offset+length) {
 		return nil
 	}
-	return h.recordPartialReader(ctx, *state.headKey)
+	return h.recordPartialReader(ctx, state.streamed)
 }
 
 // recordFailedRead refuses the fallback to a user who has begun to read the head, and whose program may resume after the error.
@@ -42,12 +42,12 @@ func (h *fileHandle) recordFailedRead(ctx context.Context) error {
 		h.trackUse(maxBrowsedBytes + 1)
 	}
 	h.node.mu.Lock()
-	headKey, hasRead := h.partialRead.headKey, len(h.reads.delivered) > 0
+	state, hasRead := h.partialRead, len(h.reads.delivered) > 0
 	h.node.mu.Unlock()
-	if headKey == nil || !hasRead {
+	if !state.isUnrecorded || !hasRead {
 		return nil
 	}
-	return h.recordPartialReader(ctx, *headKey)
+	return h.recordPartialReader(ctx, state.streamed)
 }
 
 // syncIfComplete makes the cached data durable before the read returns with which the handle has all of it.
@@ -72,12 +72,12 @@ func (h *fileHandle) syncIfComplete(ctx context.Context, offset, length int64) e
 	return nil
 }
 
-func (h *fileHandle) recordPartialReader(ctx context.Context, key namespace.Key) error {
-	err := h.volume.versions.RecordPartialReader(ctx, key, h.client.User)
+func (h *fileHandle) recordPartialReader(ctx context.Context, streamed *streamedVersion) error {
+	err := h.volume.versions.RecordPartialReader(ctx, streamed.key, streamed.version, h.client.User)
 	if err == nil {
 		h.node.mu.Lock()
 		defer h.node.mu.Unlock()
-		h.partialRead.headKey = nil
+		h.partialRead.isUnrecorded = false
 	}
 	return err
 }
@@ -85,5 +85,5 @@ func (h *fileHandle) recordPartialReader(ctx context.Context, key namespace.Key)
 func (h *fileHandle) setStreamed(key namespace.Key, version *record.Version) {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
-	h.partialRead.streamed, h.partialRead.headKey = &streamedVersion{key, version}, &key
+	h.partialRead.streamed, h.partialRead.isUnrecorded = &streamedVersion{key, version}, true
 }

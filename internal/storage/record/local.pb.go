@@ -93,6 +93,8 @@ type NameState struct {
 	// The users who read part of a later version while the save ID of served was partial_read_fallback_id.
 	PartialReaders        []string `protobuf:"bytes,70,rep,name=partial_readers,json=partialReaders,proto3" json:"partial_readers,omitempty"`
 	PartialReadFallbackId uint64   `protobuf:"fixed64,71,opt,name=partial_read_fallback_id,json=partialReadFallbackId,proto3" json:"partial_read_fallback_id,omitempty"`
+	// The latest save time of the versions that they read. They stay partial readers while served is earlier than that.
+	PartialReadSaveTime int64 `protobuf:"varint,260,opt,name=partial_read_save_time,json=partialReadSaveTime,proto3" json:"partial_read_save_time,omitempty"`
 	// A remote version that had just arrived when a pending local change covered it.
 	RecentSaveId uint64 `protobuf:"fixed64,5,opt,name=recent_save_id,json=recentSaveId,proto3" json:"recent_save_id,omitempty"`
 	RecentUntil  int64  `protobuf:"varint,6,opt,name=recent_until,json=recentUntil,proto3" json:"recent_until,omitempty"`
@@ -171,6 +173,13 @@ func (x *NameState) GetPartialReaders() []string {
 func (x *NameState) GetPartialReadFallbackId() uint64 {
 	if x != nil {
 		return x.PartialReadFallbackId
+	}
+	return 0
+}
+
+func (x *NameState) GetPartialReadSaveTime() int64 {
+	if x != nil {
+		return x.PartialReadSaveTime
 	}
 	return 0
 }
@@ -1511,13 +1520,14 @@ const file_local_proto_rawDesc = "" +
 	"\x0eClientIdentity\x12\x12\n" +
 	"\x04guid\x18\x01 \x01(\fR\x04guid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xaa\x04\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xe0\x04\n" +
 	"\tNameState\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\"\n" +
 	"\rlocal_save_id\x18\x02 \x01(\x06R\vlocalSaveId\x12.\n" +
 	"\x06served\x18\x04 \x01(\v2\x16.sitefs.record.VersionR\x06served\x12'\n" +
 	"\x0fpartial_readers\x18F \x03(\tR\x0epartialReaders\x127\n" +
-	"\x18partial_read_fallback_id\x18G \x01(\x06R\x15partialReadFallbackId\x12$\n" +
+	"\x18partial_read_fallback_id\x18G \x01(\x06R\x15partialReadFallbackId\x124\n" +
+	"\x16partial_read_save_time\x18\x84\x02 \x01(\x03R\x13partialReadSaveTime\x12$\n" +
 	"\x0erecent_save_id\x18\x05 \x01(\x06R\frecentSaveId\x12!\n" +
 	"\frecent_until\x18\x06 \x01(\x03R\vrecentUntil\x12&\n" +
 	"\x0flocal_save_time\x18\b \x01(\x03R\rlocalSaveTime\x12%\n" +

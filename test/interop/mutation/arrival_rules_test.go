@@ -24,7 +24,7 @@ func TestSimulationFailsWithoutEachRuleOfArrivingVersions(t *testing.T) {
 			{listing, "state.Served = l.version", ""},
 		}},
 		"a reader of an arriving version is refused the cached one": {"tower.rvt. by .* went back", []edit{
-			{"filesystem/fallback/partial_read.go", "state.PartialReaders = append(readers, user)", ""},
+			{"filesystem/fallback/partial_read.go", "return state.PartialReaders", "return nil"},
 		}},
 		"a streamed open leaves the cached version to others": {"cannot read the cached version", []edit{
 			{"filesystem/fallback/open.go", "case open.Uncached != nil && !open.prefersCached && !open.wasFetched && !isCached(open.Served):", "case false:"},
