@@ -41,6 +41,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 ## Storage
 
 - [Pairs: replication and election](pairs.md)
+- [A slow disk in a pair](slow-disks.md)
 - [The journal's format](journal-format.md)
 - [How saves and cached content are laid out on disk](content-layout.md)
 - [Index encoding](index-encoding.md)
