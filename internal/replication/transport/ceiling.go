@@ -15,14 +15,16 @@ const (
 	// lasts minSeriesDuration, with gaps of at most two round trips and maxSeriesGap, also sets a ceiling.
 	minSeriesDuration, maxSeriesGap = time.Second, 400 * time.Millisecond
 
-	// Congestion lowers the ceiling to backoffFactor of the delivery rate.
-	backoffFactor = 0.85
+	// Congestion lowers the ceiling to backoffFactor of the delivery rate. If that rate is under minSoleShare of the
+	// link's, other traffic needs room, and sharedBackoffFactor applies.
+	backoffFactor, sharedBackoffFactor, minSoleShare = 0.85, 0.5, 0.95
 	// Without a backlog the ceiling returns to safeFactor of the link's rate. A burst is a backlog once it has lasted a
 	// round trip and minBacklogDuration.
 	safeFactor         = 0.9
 	minBacklogDuration = 100 * time.Millisecond
-	// Each congestion lowers the estimate of the link's rate to no less than linkRateDecay of it.
-	linkRateDecay = 0.9
+	// Each congestion lowers the estimate of the link's rate to no less than linkRateDecay of it, or to
+	// idleLinkRateDecay if that estimate, and no backlog, has raised the ceiling.
+	linkRateDecay, idleLinkRateDecay = 0.98, 0.9
 	// These bound the time in which a backlog regains the rate of the last congestion.
 	minRecoveryDuration, maxRecoveryDuration = 3 * time.Second, 10 * time.Second
 
@@ -107,7 +109,11 @@ func (c *lossCeiling) addCongestion(deliveryRate float64, roundTrip, now time.Du
 		c.seriesStartTime = now
 	}
 	isPersistent := now-c.seriesStartTime >= minSeriesDuration && !c.hasDeepQueue
-	c.linkRate = max(linkRateDecay*c.linkRate, c.congestionRate)
+	decay := linkRateDecay
+	if c.backlogDuration < (now-c.congestionTime)/2 {
+		decay = idleLinkRateDecay
+	}
+	c.linkRate = max(decay*c.linkRate, c.congestionRate)
 	c.congestionRate, c.congestionTime, c.busyDuration, c.backlogDuration = deliveryRate, now, 0, 0
 	c.firstLossRate = 0
 	c.detector.clearEvidence()
@@ -132,14 +138,18 @@ func (c *lossCeiling) updateRate(roundTrip, now time.Duration) {
 		c.rate = 0
 		return
 	}
+	factor := backoffFactor
+	if c.congestionRate < minSoleShare*c.linkRate {
+		factor = sharedBackoffFactor
+	}
 	recoverySeconds := computeRecoveryDuration(c.congestionRate, roundTrip).Seconds()
-	if c.linkRate == 0 { // Other traffic starts with almost nothing, and gains only at each backoff.
+	if c.linkRate == 0 { // The next episode tells whether the link is shared.
 		recoverySeconds = minRecoveryDuration.Seconds()
 	}
 	// The ramp is convex, because near the limit TCP's bursts take most of the loss, and a paced sender notices none.
-	backlogRate := c.congestionRate * (backoffFactor + (1-backoffFactor)*math.Pow(c.backlogDuration.Seconds()/recoverySeconds, 3))
+	backlogRate := c.congestionRate * (factor + (1-factor)*math.Pow(c.backlogDuration.Seconds()/recoverySeconds, 3))
 	linkRate, idleDuration := max(c.linkRate, c.congestionRate), max(c.previous.sendTime-c.congestionTime-c.busyDuration, 0)
-	idleRate := min(backoffFactor*c.congestionRate+linkRate*idleDuration.Seconds()/recoverySeconds, safeFactor*linkRate)
+	idleRate := min(factor*c.congestionRate+linkRate*idleDuration.Seconds()/recoverySeconds, safeFactor*linkRate)
 	if c.rate = max(backlogRate, idleRate, minRate); backlogRate > maxGrowth*linkRate {
 		c.rate = 0
 	}
