@@ -18,6 +18,9 @@ const (
 	// Congestion lowers the ceiling to backoffFactor of the delivery rate. If that rate is under minSoleShare of the
 	// link's, other traffic needs room, and sharedBackoffFactor applies.
 	backoffFactor, sharedBackoffFactor, minSoleShare = 0.85, 0.5, 0.95
+	// An episode counts as delivering at least minEpisodeFactor of the ceiling, because pauses of a router can make
+	// one deliver almost nothing. Only repeated episodes lower the ceiling far.
+	minEpisodeFactor = 0.8
 	// Without a backlog the ceiling returns to safeFactor of the link's rate. A burst is a backlog once it has lasted a
 	// round trip and minBacklogDuration.
 	safeFactor         = 0.9
@@ -45,6 +48,8 @@ type lossCeiling struct {
 	congestionTime                      time.Duration
 	// Since then the sender has been in a burst for busyDuration, of which backlogDuration was with a backlog.
 	busyDuration, backlogDuration time.Duration
+	// minCongestionRate bounds what the last episode can report.
+	minCongestionRate float64
 	// seriesStartTime is when the current series of episodes began.
 	seriesStartTime time.Duration
 	// firstLossRate is the loss in the episode that set the ceiling, until the next episode.
@@ -65,7 +70,7 @@ func (c *lossCeiling) addOutcome(packet *sentPacket, deepQueueDelay, roundTrip, 
 	if packet.sendTime > c.congestionTime {
 		c.detectCongestion(packet, deepQueueDelay, roundTrip, now)
 	} else if c.episode.addOutcome(packet, &c.previous); c.episode.hasDeliveryRate() { // The sender had not reacted yet.
-		c.congestionRate = c.episode.getDeliveryRate()
+		c.congestionRate = max(c.episode.getDeliveryRate(), c.minCongestionRate)
 	}
 	c.previous = *packet
 }
@@ -114,7 +119,8 @@ func (c *lossCeiling) addCongestion(deliveryRate float64, roundTrip, now time.Du
 		decay = idleLinkRateDecay
 	}
 	c.linkRate = max(decay*c.linkRate, c.congestionRate)
-	c.congestionRate, c.congestionTime, c.busyDuration, c.backlogDuration = deliveryRate, now, 0, 0
+	c.minCongestionRate = minEpisodeFactor * c.rate
+	c.congestionRate, c.congestionTime, c.busyDuration, c.backlogDuration = max(deliveryRate, c.minCongestionRate), now, 0, 0
 	c.firstLossRate = 0
 	c.detector.clearEvidence()
 	if c.rate == 0 {

@@ -161,3 +161,17 @@ func TestRateRecoversFromItsMinimum(t *testing.T) {
 		assert.InEpsilon(t, 10e6/8, controller.rate, 0.1)
 	})
 }
+
+func TestPausesBeforeAShallowQueueDoNotCollapseTheRate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates minutes of traffic")
+	}
+	config := listDroppingLinks(500e6, 250*time.Millisecond)["shallow queue"]
+	config.LossRate = 0.001
+	runSimulation(t, config, 2, func(s *simulation) {
+		s.meanPause, s.meanPauseInterval = 6*time.Millisecond, 20*time.Millisecond
+		s.addSaves()
+		s.runFor(70 * time.Second)
+		assert.Less(t, getPercentile(s.counters.saveDelays, 99), 2*time.Second)
+	})
+}

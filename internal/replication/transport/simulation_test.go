@@ -55,6 +55,9 @@ type simulation struct {
 	random           *rand.Rand
 	uplink, downlink link.Bottleneck
 	counters         simulationCounters
+	// With meanPause, the sessions' packets wait for pauses of a router, which then passes them on all at once.
+	meanPause, meanPauseInterval time.Duration
+	pauseStart, pauseEnd         time.Time
 	// tasks run at each step, in random order.
 	tasks       []func()
 	batchBuffer [maxSegmentedBytes]byte
@@ -104,7 +107,7 @@ func (s *simulation) transmit(source, target *Session, bottleneck *link.Bottlene
 		for _, sizeBytes := range batch.sizes {
 			number, body := source.udp.sender.getNextNumber()-uint64(len(batch.sizes)), batch.data[datagramHeaderBytes:sizeBytes-tagBytes]
 			batch.data, batch.sizes = batch.data[sizeBytes:], batch.sizes[1:]
-			if dueAt, isDelivered := bottleneck.AdmitPacket(len(body)+datagramOverheadBytes, time.Now()); isDelivered {
+			if dueAt, isDelivered := bottleneck.AdmitPacket(len(body)+datagramOverheadBytes, s.getAdmissionTime()); isDelivered {
 				*line = append(*line, delayedEvent{dueAt, func() {
 					if err := target.udp.receive(number, body, target.udp.socket, target.udp.peer, target.getTime()); err != nil {
 						require.NoError(s.t, err)
@@ -113,6 +116,18 @@ func (s *simulation) transmit(source, target *Session, bottleneck *link.Bottlene
 			}
 		}
 	}
+}
+
+func (s *simulation) getAdmissionTime() time.Time {
+	now := time.Now()
+	if s.meanPause > 0 && now.After(s.pauseEnd) {
+		s.pauseStart = now.Add(time.Duration(s.random.ExpFloat64() * float64(s.meanPauseInterval)))
+		s.pauseEnd = s.pauseStart.Add(time.Duration(s.random.ExpFloat64() * float64(s.meanPause)))
+	}
+	if now.After(s.pauseStart) && now.Before(s.pauseEnd) {
+		return s.pauseEnd
+	}
+	return now
 }
 
 var simulatedContent [4 << 20]byte
