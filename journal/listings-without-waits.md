@@ -27,8 +27,9 @@ The code first moved from `vfs` to `filesystem/fallback`, with the same totals f
   The cost: if the author's clock is ahead by about the feed's delay, and that is over 2 s, a listing can be late by the difference.
 - **Each version has its own deadline.** Before, a file that was saved again during each download kept the deadline of the first version.
 - **An outage renews the grace,** because the bound applies to a connected office.
-- **A user who is reading the new version and lists it** gets its size, and that ends the grace for all. Describing the cached one would go backwards for that user, and would shrink the file under a Linux client's
-  open descriptor. Describing the new one to that user alone would let a listing of it be followed by the old one.
+- **A device that has opened the new version is described it,** and its user then loses the cached one, as after a read. Describing the cached one would go backwards for that user. At first such a listing ended the grace
+  for all, so that no colleague's listing could follow it with the old version. A model tester showed the cost: a file browser lists while its user reads, so an outage 5 s after a save made the file unreadable for the
+  whole office. It also showed that an open's size was forgotten at the close. Both are fixed. The price is that two users of one office can be described different versions during the grace.
 - **An open that lacks over 32 MiB is answered at once.** It fetches the manifest first, since an edit of a large file otherwise counts as missing altogether.
   If the link has been silent for a second, it waits as before, and so finds the outage.
 - **The first notification stays,** at the arrival, and listers get a second one. Deferring it would keep clients with leases from asking for the new version.

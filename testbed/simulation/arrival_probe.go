@@ -21,7 +21,8 @@ const (
 	// arrivingModulusCount gives the file about 12 KiB. An open waits for at most maxAwaitedBytes of them.
 	arrivingModulusCount, maxAwaitedBytes = 24, 2048
 	// answerBound covers the syncs of a request that does not wait for the link, and the fetch of a manifest.
-	answerBound = time.Second
+	answerBound     = time.Second
+	minListingGrace = 20 * time.Second
 	// noVersion is the index of a version that could not be read.
 	noVersion = -1
 )
@@ -33,8 +34,11 @@ type arrivalProbe struct {
 	devices  []*client
 	// minVersion is the latest version that the office has listed, or read whole.
 	minVersion int
-	// startedVersions holds the latest version of which each device has been given bytes, or an error after that.
-	startedVersions map[*client]int
+	// startedVersions holds the latest version of which each device has read bytes or has been given a listing, and
+	// openedVersions the latest that it has opened. During the grace, the listing of such a device binds no other.
+	startedVersions, openedVersions map[*client]int
+	// mayServeNewVersion is set once such a device has been given a listing after the grace.
+	mayServeNewVersion bool
 	// wasInterrupted is set from the first fault on. Requests may then wait.
 	wasInterrupted bool
 }
@@ -45,7 +49,7 @@ func (s *simulation) runArrivalProbe() error {
 	if s.options.Seed%4 != 1 || s.options.HasPairs || writer.hasSmallCache || reader.hasSmallCache {
 		return nil
 	}
-	probe := &arrivalProbe{gatewayMachine: reader, startedVersions: map[*client]int{}}
+	probe := &arrivalProbe{gatewayMachine: reader, startedVersions: map[*client]int{}, openedVersions: map[*client]int{}}
 	for number := range 3 {
 		probe.devices = append(probe.devices, reader.newClient(readerNumber+7+number))
 	}
@@ -117,7 +121,7 @@ func (p *arrivalProbe) interrupt() (err error) {
 	p.scheduler.Sleep(2 * objectstore.UnreachableAfter)
 	for _, device := range p.devices {
 		err = errors.Join(err, device.call(device, func(s *session) error {
-			mustBeReadable := p.minVersion == 0 && p.startedVersions[device] == 0
+			mustBeReadable := p.minVersion == 0 && !p.mayServeNewVersion && p.startedVersions[device] == 0
 			readIndex, err := p.readVersion(s, true)
 			if readIndex == noVersion && mustBeReadable {
 				p.fail("P5: %s cannot read the cached version of %q in an outage, and has been given no other", device.identity.User, arrivingName)
@@ -130,18 +134,14 @@ func (p *arrivalProbe) interrupt() (err error) {
 
 // copyFile gets the size from a listing or from the attributes, and then may read the file.
 func (p *arrivalProbe) copyFile(s *session) error {
-	startTime, wasReachable := p.scheduler.Now(), s.site.Monitor.IsReachable()
+	startTime := p.scheduler.Now()
 	info, err := drawElement(p.simulation, s.listArrivingFile, s.queryArrivingFile)()
 	if err != nil {
 		return err
 	}
 	listedIndex, listingTime := p.findVersion(info.Size), p.scheduler.Now()
 	p.trace("%s has listed version %d", s.identity.User, listedIndex)
-	// In an outage, a user who is refused the cached version is still given its size.
-	if listedIndex < p.minVersion || wasReachable && s.site.Monitor.IsReachable() {
-		p.checkOrder(s, listedIndex, "a listing")
-	}
-	if !p.wasInterrupted {
+	if p.checkOrder(s, listedIndex, "a listing"); !p.wasInterrupted {
 		if listingTime-startTime > answerBound {
 			p.fail("a listing of %q has waited %v for the link", arrivingName, listingTime-startTime)
 		}
@@ -149,7 +149,11 @@ func (p *arrivalProbe) copyFile(s *session) error {
 			p.fail("P3: a listing omits version %d of %q, %v after it was stored", next, arrivingName, startTime-p.versions[next].storedAt)
 		}
 	}
-	p.minVersion = listedIndex
+	if p.startedVersions[s.client] = listedIndex; p.openedVersions[s.client] <= p.minVersion {
+		p.minVersion = listedIndex
+	} else if p.wasInterrupted || listingTime-p.versions[1].storedAt >= minListingGrace {
+		p.mayServeNewVersion = true
+	}
 	p.result.ArrivalListingCount++
 	if info.Fallback == nil {
 		return nil
@@ -184,6 +188,7 @@ func (p *arrivalProbe) readVersion(s *session, isWhole bool) (index int, err err
 		}
 		index = p.findVersion(info.Size)
 		p.checkOrder(s, index, "an open")
+		p.openedVersions[s.client] = max(p.openedVersions[s.client], index)
 		expected := p.versions[index].data
 		if !s.site.Cache.IsCached(head) && info.Size == head.Size {
 			p.result.StreamedOpenCount++
@@ -216,7 +221,11 @@ func (p *arrivalProbe) findVersion(sizeBytes int64) int {
 }
 
 func (p *arrivalProbe) checkOrder(s *session, index int, source string) {
-	if earlier := max(p.minVersion, p.startedVersions[s.client]); index < earlier {
+	earlier := max(p.minVersion, p.startedVersions[s.client])
+	if !p.wasInterrupted { // In an outage, a device that has only opened a version gets the cached one.
+		earlier = max(earlier, p.openedVersions[s.client])
+	}
+	if index < earlier {
 		p.fail("P3: %s of %q by %s went back from version %d to %d", source, arrivingName, s.identity.User, earlier, index)
 	}
 }

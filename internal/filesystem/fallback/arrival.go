@@ -53,6 +53,8 @@ type arrival struct {
 	outageTime time.Time
 	// listers have been described a cached version.
 	listers []lister
+	// streamers have opened a version that was still arriving.
+	streamers []streamer
 	// wasOldServed means that clients need an event when the head can be served.
 	wasOldServed bool
 	// hasListingTimedOut keeps later listings from waiting for the head.
@@ -68,6 +70,26 @@ type arrivedVersion struct {
 type lister struct {
 	clientGUID [16]byte
 	fallbackID uint64
+}
+
+type streamer struct {
+	clientGUID [16]byte
+	saveTime   int64
+}
+
+// hasOpenedLater reports whether the device with clientGUID has opened a later version than served.
+func (a *arrival) hasOpenedLater(clientGUID [16]byte, served *record.Version) bool {
+	return slices.ContainsFunc(a.streamers, func(s streamer) bool { return s.clientGUID == clientGUID && s.saveTime > served.GetSaveTime() })
+}
+
+// addStreamer records that the device with clientGUID has been given the size of version, which is arriving at key.
+func (a *arrivalTable) addStreamer(key namespace.Key, clientGUID [16]byte, version *record.Version) {
+	added := streamer{clientGUID, version.SaveTime}
+	a.update(key, false, func(entry *arrival) {
+		if !slices.Contains(entry.streamers, added) {
+			entry.streamers = append(entry.streamers, added)
+		}
+	})
 }
 
 // isRecent reports whether a wait of GraceFetchTimeout from now ends before the grace deadline.
@@ -204,10 +226,10 @@ func (a *arrivalTable) isGraceSuspended(now time.Time) bool {
 	return now.Before(a.graceResumeTime)
 }
 
-// hasGrace reports whether an open of key that starts at now may stop waiting for the head after GraceFetchTimeout.
-func (a *arrivalTable) hasGrace(key namespace.Key, head *record.Version, now time.Time) bool {
-	entry := a.get(key)
-	return entry.isRecent(now) && entry.endsWith(head) && !a.isGraceSuspended(now)
+// hasGrace reports whether open, which starts at now, may stop waiting for the head after GraceFetchTimeout.
+func (a *arrivalTable) hasGrace(open *Open, now time.Time) bool {
+	entry := a.get(open.Key)
+	return entry.isRecent(now) && entry.endsWith(open.Uncached) && !entry.hasOpenedLater(open.Client.GUID, open.Predecessor.Version) && !a.isGraceSuspended(now)
 }
 
 func (a *arrivalTable) containsDirectory(directoryID uint64) bool {

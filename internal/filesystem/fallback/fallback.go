@@ -78,8 +78,6 @@ type Transaction interface {
 type OpenFiles interface {
 	// ReservesName reports whether an open file shows unsaved data at key.
 	ReservesName(key namespace.Key) bool
-	// IsReadingLater reports whether the device with clientGUID has the file at key open at a later version than served.
-	IsReadingLater(key namespace.Key, clientGUID [16]byte, served *record.Version) bool
 	// MayFollowAppends reports whether a handle of the file at key may go on to a longer version.
 	MayFollowAppends(key namespace.Key) bool
 	// PublishModification tells clients to read the file at key again.

@@ -12,11 +12,14 @@ import (
 // While the next version of a cached file arrives, a listing or a query of attributes describes the cached one. Its device is then a
 // lister, whose read-only opens get that version too, because copy programs read as many bytes as they were told.
 // A head that has been described counts as served, so that no open gets an earlier version. An outage fails its reads until it is cached.
+// During the grace, only a client that has already been given the head is described it, and that binds only its user.
 
 // ListedHead is a head that a listing describes although the version served is an earlier one.
 type ListedHead struct {
 	key     namespace.Key
 	version *record.Version
+	// boundClient is set if only that client's user must lose the version served.
+	boundClient *Client
 	// needsFetch means that the listing must first wait for the head, because an outage would otherwise cost the cached version.
 	needsFetch bool
 	// isRecentArrival means that the head has come through the feed within replica.ArrivalWindow.
@@ -66,6 +69,10 @@ func (s *Selector) recordListedHeads(ctx context.Context, heads []ListedHead, pr
 	}
 	prepareToBlock()
 	for _, head := range heads {
+		if head.boundClient != nil {
+			s.addPartialReader(head.key, head.version, head.boundClient.User)
+			continue
+		}
 		if s.config.Cache.IsCached(head.version.Content) {
 			s.config.Cache.SyncContent(ctx, head.version.Content) // After a crash, the record must not name lost content.
 		}
@@ -73,7 +80,9 @@ func (s *Selector) recordListedHeads(ctx context.Context, heads []ListedHead, pr
 	}
 	err := s.config.States.Sync(ctx)
 	for _, head := range heads {
-		s.announceToListers(head.key, head.version)
+		if head.boundClient == nil {
+			s.announceToListers(head.key, head.version)
+		}
 	}
 	return err
 }
@@ -109,7 +118,7 @@ func (s *Selector) FindFallback(view *replica.View, key namespace.Key, client Cl
 	}
 	shown, err := view.Lookup(key)
 	wasGivenOld := entry.wasOldServed && entry.isRecent(s.now()) || slices.Contains(entry.listers, lister{client.GUID, state.Served.SaveId})
-	if isReachable && (!wasGivenOld || !s.mayListFallback(key, client, state, shown.Version)) {
+	if slices.Contains(listPartialReaders(state), client.User) || isReachable && (!wasGivenOld || !s.mayListFallback(key, client, state, shown.Version)) {
 		return nil, err
 	}
 	return s.resolveFallback(state.Served, shown.Version), err
@@ -124,7 +133,7 @@ func (s *Selector) mayListFallback(key namespace.Key, client Client, state *reco
 func (s *Selector) hasListingGrace(key namespace.Key, client Client, served, head *record.Version) bool {
 	entry, now := s.arrivals.get(key), s.now()
 	return entry.hasListingGrace(served, head, now) &&
-		!s.arrivals.describedSizes.contains(describedSize{key, client.GUID, served.SaveId}, now) && !s.config.Files.IsReadingLater(key, client.GUID, served)
+		!s.arrivals.describedSizes.contains(describedSize{key, client.GUID, served.SaveId}, now) && !entry.hasOpenedLater(client.GUID, served)
 }
 
 // isLister reports whether the device of client has been described choice.Version, and may still get it.
@@ -158,14 +167,22 @@ func (s *Selector) FindListedHead(view *replica.View, key namespace.Key, client 
 		return nil, nil, err
 	}
 	head = &ListedHead{key: key, version: shown.Version, isRecentArrival: shown.ArrivedRecently && !shown.IsPending}
+	entry, isReachable := s.arrivals.get(key), s.config.IsStoreReachable()
+	hasGrace, isPartialReader := entry.hasListingGrace(served, shown.Version, s.now()), slices.Contains(listPartialReaders(state), client.User)
 	switch fallback = s.resolveFallback(served, shown.Version); {
 	case fallback == nil:
-	case !s.config.IsStoreReachable():
+	case isPartialReader && (hasGrace || !isReachable):
+		if head.boundClient = &client; state.PartialReadSaveTime >= shown.Version.SaveTime {
+			return nil, nil, nil // That is recorded already.
+		}
+	case !isReachable:
 		s.AnnounceLater(key)
 		return nil, fallback, nil
 	case s.mayListFallback(key, client, state, shown.Version):
 		s.addLister(key, client, served, shown.Version)
 		return nil, fallback, nil
+	case hasGrace:
+		head.boundClient = &client
 	default:
 		head.needsFetch = !s.isDownloading(*head)
 	}

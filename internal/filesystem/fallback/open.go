@@ -84,9 +84,11 @@ func (s *Selector) RecordOpen(ctx context.Context, open *Open, listVersionsInUse
 	switch {
 	case open.Served == nil:
 	case open.Uncached != nil && !open.prefersCached && !open.wasFetched && !isCached(open.Served):
+		s.arrivals.addStreamer(open.Key, open.Client.GUID, open.Served)
 		return true
 	case open.Uncached == nil && slices.ContainsFunc(listVersionsInUse(), isEarlierDownload) && !isCached(open.Served):
 		s.prefetcher.Add(open.Key, "", open.Served.Content.GetSize())
+		s.arrivals.addStreamer(open.Key, open.Client.GUID, open.Served)
 		return true
 	default:
 		s.RecordServed(ctx, open.Key, open.Served)

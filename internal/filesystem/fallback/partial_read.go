@@ -35,6 +35,11 @@ func (s *Selector) IsRangeInFallback(key namespace.Key, head *record.Version, st
 
 // RecordPartialReader durably refuses the fallback of key to user, who has read part of head. That includes a version between the two.
 func (s *Selector) RecordPartialReader(ctx context.Context, key namespace.Key, head *record.Version, user string) error {
+	s.addPartialReader(key, head, user)
+	return s.config.States.Sync(ctx)
+}
+
+func (s *Selector) addPartialReader(key namespace.Key, head *record.Version, user string) {
 	s.config.States.UpdateForRead(key.DirectoryID, func(t Transaction) error {
 		state, err := s.config.States.GetState(t.GetView(), key)
 		if readers := listPartialReaders(state); err == nil && (!slices.Contains(readers, user) || state.PartialReadSaveTime < head.SaveTime) {
@@ -44,7 +49,6 @@ func (s *Selector) RecordPartialReader(ctx context.Context, key namespace.Key, h
 		}
 		return err
 	})
-	return s.config.States.Sync(ctx)
 }
 
 // CopyServed gives target the version served of source, and its partial readers.

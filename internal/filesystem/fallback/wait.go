@@ -52,7 +52,7 @@ func (s *Selector) waitForUncached(ctx context.Context, open *Open, mayReadPrede
 		return true
 	}
 	attemptCount, timeout := maxAwaitedAttempts, outageFetchTimeout
-	hasGrace := len(open.partialReaders) == 0 && s.arrivals.hasGrace(key, open.Uncached, s.now())
+	hasGrace := len(open.partialReaders) == 0 && s.arrivals.hasGrace(open, s.now())
 	if hasGrace {
 		timeout = GraceFetchTimeout
 	} else if len(open.partialReaders) > 0 {

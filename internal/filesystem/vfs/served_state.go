@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"context"
-	"slices"
 
 	"sitefs/internal/filesystem/fallback"
 	"sitefs/internal/filesystem/localstate"
@@ -79,16 +78,6 @@ func (f openFileTable) ReservesName(key namespace.Key) bool {
 
 func (f openFileTable) MayFollowAppends(key namespace.Key) bool {
 	return f.volume.mayFollowAppends(key)
-}
-
-func (f openFileTable) IsReadingLater(key namespace.Key, clientGUID [16]byte, served *record.Version) bool {
-	return slices.ContainsFunc(f.volume.listFiles(key), func(file *node) bool {
-		file.mu.Lock()
-		defer file.mu.Unlock()
-		return slices.ContainsFunc(file.handles, func(h *fileHandle) bool {
-			return h.client.GUID == clientGUID && h.partialRead.streamed != nil && namespace.IsLater(h.partialRead.streamed.version, served)
-		})
-	})
 }
 
 func (f openFileTable) PublishModification(key namespace.Key) {
