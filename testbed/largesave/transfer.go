@@ -91,7 +91,9 @@ func (r *readResult) readFile(ctx context.Context, share *smb2.Share, filePath s
 		return nil
 	}
 	r.firstByteTime = time.Now()
-	actual, err := workload.IdentifyPacedStream(ctx, &readAhead{file: file}, bytesPerSecond)
+	reader := &readAhead{file: file}
+	defer reader.waitForRequests()
+	actual, err := workload.IdentifyPacedStream(ctx, reader, bytesPerSecond)
 	if r.endTime = time.Now(); err == nil && actual != expected {
 		err = fmt.Errorf("%w: read version %d, expected %d", workload.ErrWrongContent, actual.ID, expected.ID)
 	}
@@ -127,6 +129,16 @@ func (r *readAhead) Read(output []byte) (int, error) {
 	byteCount := copy(output, r.current.unread)
 	r.current.unread = r.current.unread[byteCount:]
 	return byteCount, nil
+}
+
+// waitForRequests must precede the end of the share's context. If go-smb2 cancels a request during its write, each later
+// send takes the previous one's result and reuses the encoding buffer too early. Concurrent requests then repeat
+// a message ID, and the server ends the connection.
+func (r *readAhead) waitForRequests() {
+	for _, response := range r.requests {
+		<-response
+	}
+	r.requests = nil
 }
 
 func (r *readAhead) startRequest(buffer []byte) {
