@@ -22,7 +22,7 @@ Another file's packs are still checked first, because nothing holds them against
 ## What it costs
 
 - Between the commit and the repair, a damaged pack makes the save unreadable for offices that lack its chunks.
-- An archived or refused pack cannot be repaired: a new version of it would hide its other chunks. The journal keeps the bytes and `drain` waits, and the next save uploads them. Before, the first save did. The manual forbids such lifecycle rules.
+- An archived or refused pack cannot be repaired: a new version of it would hide its other chunks. See [below](#a-pack-that-cannot-be-read). The manual forbids such lifecycle rules.
 - A store that changes the bytes of one version without an error is seen only by the first read of that range. `verify --read-content` remains for that.
 - A gateway without a relay still downloads, once, the reused chunks that it has neither put nor fetched: after an overwrite of a file that it never read. A check that a restart resumes is made by the gateway.
 - If the journal is too full for the record, the save waits for the check.
@@ -78,6 +78,25 @@ The load was not measured again. Pushing to offices that read a directory was no
 
 A relay counted every pack that it put as verified. The repair of a missing pack is such a put, with zeros for the chunks that its gateway lacks, so a later save passed its check on those zeros.
 A model tester found it: `damage/relay_trusts_partly_repaired_pack.py`. The simulation's relay records no puts. A relay now records only the packs that it rebuilds from a difference, and reads the others once.
+
+## A pack that cannot be read
+
+The first version only kept the bytes if a pack was archived or denied. The save stayed unreadable elsewhere and blocked `drain`, where 5c889882 had uploaded its chunks again.
+
+| Option | Result |
+|---|---|
+| Upload the checked chunks in new packs, and put a fence whose manifest names them | **Chosen.** The fence is conditional on the head, keeps the save ID and needs no new format. A reader whose cached manifest meets such a pack fetches the entry object, as it does after damage |
+| A new version of the pack | Rejected. It hides the chunks that the gateway lacks |
+| Save the same bytes again | Not built. It adds a version to the history, and can conflict with a directory's rename |
+| Probe the packs before the commit | Not built. It returns a round trip to every edit |
+
+The check follows stored renames, and keeps the bytes while the name has a pending change. Limits:
+
+- A save that was replaced or deleted before its fence cannot get one. Its bytes stay in the journal, and `drain` waits for the pack. So does a save whose cache was lost before the fence.
+- A partial edit of the first manifest, through a handle that was open before the fence, or another site's racing rename, still names the pack, as any partial edit of an archived file does.
+- A gateway of 5c889882 that has cached the first manifest keeps using it.
+
+`TestFullyWrittenSaveDoesNotDependOnAnUnreadablePack` covers it with restarts and renames. The simulation has no archived packs.
 
 ## Checks
 

@@ -54,20 +54,24 @@ func (r *Repairer) repairEntryObject(ctx context.Context, key namespace.Key, con
 	}
 }
 
-// replaceEntryObject puts a fence: the head of entry again, as the next generation. It does nothing
-// unless the manifest and the inline chunks of content are cached.
+// replaceEntryObject puts a fence if the manifest and the inline chunks of content are cached.
 func (r *Repairer) replaceEntryObject(ctx context.Context, entry *record.Entry, content *record.Content) error {
 	manifest, payload := r.config.Cache.RebuildManifest(content)
 	if manifest == nil {
 		return nil
 	}
+	r.config.Logger.Warn("replacing a damaged entry object", "path", r.getPath(entry.DirectoryId, entry.Version.Name))
+	return r.putFence(ctx, entry, manifest, payload)
+}
+
+// putFence puts the head of entry again, as the next generation, with manifest and payload for its content.
+func (r *Repairer) putFence(ctx context.Context, entry *record.Entry, manifest *record.Manifest, payload []byte) error {
 	head := proto.CloneOf(entry.Version)
 	head.Content.Location = nil
 	header := &record.EntryHeader{
 		DirectoryId: entry.DirectoryId, Generation: entry.Generation + 1, Nonce: r.config.Runtime.Uint64(), Head: head,
 		ParentSaveId: head.SaveId, Manifests: []*record.Manifest{manifest}, Path: r.getPath(entry.DirectoryId, head.Name),
 	}
-	r.config.Logger.Warn("replacing a damaged entry object", "path", header.Path)
 	return r.config.Feed.CommitEntry(ctx, feed.EntryPut{
 		Intent: &record.Intent{DirectoryId: entry.DirectoryId, Name: head.Name, ExpectedEtag: entry.Etag, BaseGeneration: entry.Generation},
 		Key:    namespace.GetEntryKey(entry).ObjectKey(), Object: record.EncodeEntryObject(header, payload), IsBackground: true,

@@ -162,6 +162,9 @@ func (s *Site) openStorage() (err error) {
 	c.Cache.Runtime, c.Cache.Logger, c.Cache.Journal = c.Runtime, c.Logger, s.Journal
 	c.Cache.Store, c.Cache.Bucket, c.Cache.IsStoreReachable = s.Store, s.plainObjects, s.Monitor.IsReachable
 	c.Cache.OnStoredDamage = func(content *record.Content, err error) { s.repairer.AddReadFailure(content, err) }
+	c.Cache.RewriteManifest = func(ctx context.Context, content *record.Content, rewrite cache.ManifestRewriter) error {
+		return s.repairer.RewriteManifest(ctx, content, rewrite)
+	}
 	c.Cache.ArePacksForwarded = func() bool { return s.Feed.ArePacksForwarded() } // The feed is opened later.
 	c.Cache.GetStoreSilence = s.Monitor.GetSilence
 	if s.Cache, err = cache.Open(c.Cache); err != nil {

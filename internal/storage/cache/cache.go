@@ -72,7 +72,10 @@ type Config struct {
 	CanSendDeltas func() bool
 	// OnStoredDamage receives stored content whose read failed with IsStoredDamage. It must not block, and may be nil.
 	OnStoredDamage func(*record.Content, error)
-	Logger         *slog.Logger
+	// RewriteManifest, which may be nil, stores the current file that has content again, with a rewritten manifest. It returns
+	// nil if that file needs no further rewrite.
+	RewriteManifest func(ctx context.Context, content *record.Content, rewrite ManifestRewriter) error
+	Logger          *slog.Logger
 	// ReadPeerFile, if not nil, returns a range of another gateway's copy of a file of Disk or of the journal, or
 	// the readable start of that range.
 	ReadPeerFile func(name string, offset, size int64) ([]byte, error)

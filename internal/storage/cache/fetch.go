@@ -47,7 +47,7 @@ const (
 var ErrStoreUnreachable = fmt.Errorf("store is unreachable: %w", ErrUnavailable)
 
 // errEntryNeeded means that a read needs the entry object: for its inline chunks, or because the
-// cached manifest names a pack that is gone or damaged.
+// cached manifest names a pack that is gone, damaged, archived or denied.
 var errEntryNeeded = fmt.Errorf("chunk is not where the manifest says: %w", ErrUnavailable)
 
 // flight is one fetch, shared by everyone who needs its result. Its fields are valid once it is done.
@@ -292,7 +292,7 @@ func (c *Cache) runChunkRequest(manifest *record.Manifest, request *chunkRequest
 		}
 		return nil
 	})
-	if IsStoredDamage(err) && manifest.Adopted == nil {
+	if isPackFault(err) && manifest.Adopted == nil { // The entry object may name other packs than a cached manifest.
 		err = fmt.Errorf("%w: %w", errEntryNeeded, err)
 	}
 	duration := c.measureSuccess(startTime, err)

@@ -16,8 +16,8 @@ import (
 )
 
 // A chunk is rewritten if a save has written its bytes, and a base has them in a pack. The save names that pack at once.
-// Invariant: its bytes stay in the journal until the pack has been found intact or repaired from them, in this process or
-// a later one. journal/late-check.md has the reasons.
+// Invariant: its bytes stay in the journal until the pack has been found intact, repaired from them or replaced (relocate.go),
+// in this process or a later one. journal/late-check.md has the reasons.
 
 const (
 	// maxActiveLateCheckCount bounds the requests of a backlog's checks.
@@ -164,13 +164,20 @@ func (l *lateCheck) attemptCheck(ctx context.Context) (err error) {
 	if err := c.verifyChunks(ctx, l.chunks); !isPackFault(err) {
 		return err
 	}
+	isUnusable := map[string]bool{} // The release of another check can clear c.isPackUnusable.
 	for _, chunks := range groupChunksByPack(l.chunks) {
 		packErr := c.verifyChunks(ctx, chunks)
 		if IsStoredDamage(packErr) {
 			packErr = l.repairPack(ctx, chunks)
 		}
 		c.recordPackResult(chunks[0].PackId, packErr)
-		err = cmp.Or(err, packErr)
+		isUnusable[string(chunks[0].PackId)] = packErr != nil
+		if err == nil || isPackFault(err) { // A pack without a final answer takes precedence.
+			err = cmp.Or(packErr, err)
+		}
+	}
+	if isPackFault(err) && len(l.recordIDs) > 0 && l.relocateChunks(ctx, isUnusable) {
+		return nil
 	}
 	return err
 }
@@ -230,7 +237,7 @@ func (c *Cache) recordPackResult(packID []byte, err error) {
 		delete(c.isPackUnusable, string(packID))
 	} else if isPackFault(err) && !c.isPackUnusable[string(packID)] {
 		c.isPackUnusable[string(packID)] = true
-		c.config.Logger.Error("a stored save names a pack that is unreadable; the journal keeps its bytes until the pack is restored or deleted",
+		c.config.Logger.Error("a stored save names a pack that is unreadable; the journal keeps its bytes until they are uploaded again, or the pack is restored or deleted",
 			"key", record.FormatPackKey(packID), "error", err)
 	}
 }
