@@ -137,6 +137,8 @@ func (s *successorSearch) visitDocument(ctx context.Context, version Version) er
 	directory, err := s.config.Index.GetDirectory(version.DirectoryID)
 	if err == nil && (namespace.IsTemporary(version.Name) || namespace.IsTemporary(directory.GetName()) || arrival.RenamedFrom != "" && isRemoved) {
 		_, err = s.visitName(ctx, namespace.GetNameKey(arrival.MovedFrom), since)
+	} else if err == nil && isRemoved {
+		err = s.visitRotatedDocument(ctx, arrival.MovedFrom, since)
 	}
 	return err
 }
