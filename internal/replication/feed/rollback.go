@@ -42,6 +42,8 @@ type rollbackGuard struct {
 	mu sync.Mutex
 	// listedPosition is the batch up to which no check needs to list the feed again.
 	listedPosition uint64
+	// checkedCursor is the last batch at the previous check with a listing. A gap that ends there precedes the next listing.
+	checkedCursor Cursor
 	// lostCursor is the subject of feedErr, and is checked instead of a later cursor.
 	lostCursor         Cursor
 	feedErr, volumeErr error
@@ -74,7 +76,7 @@ func (g *rollbackGuard) waitUntilIntact(ctx context.Context) error {
 func (g *rollbackGuard) skipTo(position uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.listedPosition = max(g.listedPosition, position)
+	g.listedPosition, g.checkedCursor = max(g.listedPosition, position), Cursor{}
 }
 
 // update calls change with mu held, and publishes the resulting failure.
@@ -99,7 +101,7 @@ func (g *rollbackGuard) update(change func()) {
 func (g *rollbackGuard) checkFeed(ctx context.Context, shouldList bool) error {
 	cursor := g.getCursor()
 	g.mu.Lock()
-	listedPosition, lostCursor := g.listedPosition, g.lostCursor
+	listedPosition, checkedCursor, lostCursor := g.listedPosition, g.checkedCursor, g.lostCursor
 	g.mu.Unlock()
 	if lostCursor.Position != 0 {
 		if g.findLoss(ctx, lostCursor) != nil || ctx.Err() != nil {
@@ -111,6 +113,8 @@ func (g *rollbackGuard) checkFeed(ctx context.Context, shouldList bool) error {
 	listing := platform.NewGroup(g.log.runtime)
 	if shouldList && cursor.Position > listedPosition {
 		listing.Go(func() error {
+			ctx, cancel := g.log.runtime.WithTimeout(ctx, endListingTimeout+4*g.log.getLatency()) // No reader may depend on a listing.
+			defer cancel()
 			var isListed bool
 			if unlisted.Position, isListed = g.findUnlisted(ctx, listedPosition, cursor.Position); isListed {
 				listedPosition = cmp.Or(unlisted.Position, cursor.Position)
@@ -118,8 +122,14 @@ func (g *rollbackGuard) checkFeed(ctx context.Context, shouldList bool) error {
 			return nil
 		})
 	}
+	if shouldList && cursor.Position > checkedCursor.Position {
+		listing.Go(func() error { return g.findLoss(ctx, checkedCursor) })
+	}
 	lost, failure := cursor, g.findLoss(ctx, cursor)
-	if _ = listing.Wait(); failure == nil {
+	if checkedErr := listing.Wait(); failure == nil {
+		lost, failure = checkedCursor, checkedErr
+	}
+	if failure == nil {
 		lost, failure = unlisted, g.findLoss(ctx, unlisted)
 	}
 	if ctx.Err() != nil {
@@ -130,6 +140,9 @@ func (g *rollbackGuard) checkFeed(ctx context.Context, shouldList bool) error {
 			g.lostCursor, g.feedErr = lost, failure
 		} else if g.lostCursor.Position == lostCursor.Position { // Otherwise a concurrent check has failed.
 			g.lostCursor, g.feedErr, g.listedPosition = Cursor{}, nil, max(g.listedPosition, listedPosition)
+			if shouldList && g.checkedCursor.Position == checkedCursor.Position { // Otherwise a skip or a concurrent check is later.
+				g.checkedCursor = cursor
+			}
 		}
 	})
 	return nil
@@ -174,15 +187,13 @@ func (g *rollbackGuard) findLoss(ctx context.Context, cursor Cursor) error {
 }
 
 // findUnlisted returns the last sequence between after and before that a listing lacks, or 0. It covers at most
-// maxListedBatchCount of them, and gives up on a slow listing, on which no reader may depend.
+// maxListedBatchCount of them.
 func (g *rollbackGuard) findUnlisted(ctx context.Context, after, before uint64) (sequence uint64, isListed bool) {
 	l := g.log
 	after = max(after, before-min(before, maxListedBatchCount))
 	if after+1 >= before {
 		return 0, true
 	}
-	ctx, cancel := l.runtime.WithTimeout(ctx, endListingTimeout+4*l.getLatency())
-	defer cancel()
 	isKeyListed, endKey := map[string]bool{}, formatBatchKey(before)
 	options := objectstore.ListOptions{Prefix: batchPrefix, StartAfter: formatBatchKey(after), MaxKeys: int(before - after)}
 	for isComplete := false; !isComplete; {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sitefs/internal/platform"
 	"sitefs/internal/replication/feed/feedpb"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
@@ -198,3 +199,33 @@ func TestTrimmingAndStoreFaultsAreNoRollback(t *testing.T) {
 		c.waitUntil(time.Minute, "the last save arrives", func() bool { return sites[1].getEntry("file4") != nil })
 	})
 }
+
+// requireGapIsNoticed checks the feed, appends uncheckedCount batches, loses the last two, appends beyond them and checks again.
+func requireGapIsNoticed(t *testing.T, uncheckedCount int) {
+	runCluster(t, func(c *cluster) {
+		log := NewLog(platform.System{}, c.store, nil, c.tuning)
+		var cursor Cursor
+		guard := newRollbackGuard(log, 0, func() Cursor { return cursor })
+		appendBatches := func(count int) {
+			for range count {
+				var err error
+				cursor, _, err = log.Append(c.ctx, cursor)
+				c.check(err)
+			}
+		}
+		appendBatches(5)
+		c.check(guard.checkFeed(c.ctx, true))
+		appendBatches(uncheckedCount)
+		undo := c.rollBackFeed(2)
+		appendBatches(3)
+		c.check(guard.checkFeed(c.ctx, true))
+		require.ErrorIs(c, guard.getFailure(), ErrRolledBack)
+		undo()
+		c.check(guard.checkFeed(c.ctx, true))
+		require.NoError(c, guard.getFailure())
+	})
+}
+
+func TestGapThatEndsAtLastCheckedBatchIsNoticed(t *testing.T) { requireGapIsNoticed(t, 0) }
+
+func TestGapAfterLastCheckedBatchIsNoticed(t *testing.T) { requireGapIsNoticed(t, 2) }

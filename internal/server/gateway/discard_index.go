@@ -93,24 +93,36 @@ func (s *StoppedGateway) ReportLostChanges(ctx context.Context, report *rollback
 	if own != nil {
 		cursor = feed.Cursor{Position: own.Position(), Hash: own.BatchHash()}
 	}
-	log := feed.NewLog(platform.System{}, w.store, nil, s.configuration.Feed.Tuning)
-	if isLost, err := log.IsCursorLost(ctx, cursor); err != nil || !isLost {
+	w.directory = workDirectory
+	restored, err := w.openVolume("index", false)
+	if w.directory = s.directory.Name(); err != nil {
+		return "", err
+	}
+	if isLost, err := isCursorLost(ctx, restored, cursor); err != nil || !isLost {
 		return "", err
 	}
 	if own == nil {
 		return "", ErrLossUnknown
 	}
-	reportConfig := rollback.Config{Index: own, OutputDirectory: filepath.Join(parentDirectory, fmt.Sprint("lost-changes-", cursor.Position)), OnChange: onChange}
+	reportConfig := rollback.Config{Index: own, Restored: restored, OutputDirectory: filepath.Join(parentDirectory, fmt.Sprint("lost-changes-", cursor.Position)), OnChange: onChange}
 	if reportConfig.Cache, err = s.openCache(w, disk); errors.Is(err, kv.ErrDamaged) {
 		s.logger.Warn("no content is copied from the cache", "error", err)
 	} else if err != nil {
 		return "", err
 	}
-	w.directory = workDirectory
-	if reportConfig.Restored, err = s.loadRestoredVolume(ctx, w); err != nil {
+	if err := s.loadRestoredVolume(ctx, restored); err != nil {
 		return "", err
 	}
 	return reportConfig.OutputDirectory, report.Run(ctx, reportConfig)
+}
+
+// isCursorLost reads the feed of volume from its latest snapshot or, if the manifest of that is damaged, from the floor.
+func isCursorLost(ctx context.Context, volume *stored.Volume, cursor feed.Cursor) (bool, error) {
+	snapshot, err := volume.Index.ReadLatestSnapshot(ctx)
+	if err != nil && !stored.IsDamage(err) {
+		return false, err
+	}
+	return volume.Log.IsCursorLost(ctx, cursor, feed.Cursor{Position: snapshot.Position(), Hash: snapshot.GetCheckpoint().GetBatchHash()})
 }
 
 // openIndex returns nil if the index is empty or cannot be read, which is a reason to rebuild it.
@@ -142,19 +154,15 @@ func (s *StoppedGateway) openCache(w *Workspace, disk platform.Disk) (*cache.Cac
 	return opened, err
 }
 
-// loadRestoredVolume returns the state that a gateway would load. A damaged feed ends at its last intact batch.
-func (s *StoppedGateway) loadRestoredVolume(ctx context.Context, w *Workspace) (*stored.Volume, error) {
+// loadRestoredVolume gives volume the state that a gateway would load. A damaged feed ends at its last intact batch.
+func (s *StoppedGateway) loadRestoredVolume(ctx context.Context, volume *stored.Volume) error {
 	s.logger.Info("the bucket lacks batches that this gateway has applied; loading its index to compare the two")
-	volume, err := w.openVolume("index", false)
-	if err != nil {
-		return nil, err
-	}
 	for _, load := range []func(context.Context) error{volume.LoadSnapshot, volume.CatchUp, volume.ApplyUnpublishedSaves} {
 		if err := load(ctx); stored.IsDamage(err) {
 			s.logger.Warn("the bucket is damaged, so the list can name changes that it still has", "error", err)
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return volume, nil
+	return nil
 }

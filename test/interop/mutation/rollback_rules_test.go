@@ -16,7 +16,9 @@ func TestRollbackTestsFailWithoutEachRule(t *testing.T) {
 		removal     edit
 	}{
 		"TestRolledBackBucketTakesNoSaveUntilTheIndexesAreRebuilt": {"./test/scenarios", edit{"replication/feed/rollback.go", "if g == nil {\n\t\treturn task()", "if true {\n\t\treturn task()"}},
-		"TestBusySitesStopSoonAfterRollbackWithoutOutage":          {"./internal/replication/feed", edit{"replication/feed/rollback.go", "if shouldList &&", "if false &&"}},
+		"TestBusySitesStopSoonAfterRollbackWithoutOutage":          {"./internal/replication/feed", edit{"replication/feed/rollback.go", "var unlisted Cursor", "shouldList = false\nvar unlisted Cursor"}},
+		"TestGapAfterLastCheckedBatchIsNoticed":                    {"./internal/replication/feed", edit{"replication/feed/rollback.go", "cursor.Position > listedPosition", "false"}},
+		"TestGapThatEndsAtLastCheckedBatchIsNoticed":               {"./internal/replication/feed", edit{"replication/feed/rollback.go", "cursor.Position > checkedCursor.Position", "false"}},
 		"TestSequencerThatStartsAfterRollbackIsNotUsed":            {"./internal/replication/feed", edit{"replication/feed/session.go", "response.Position >= s.minPosition", "true"}},
 	} {
 		output, err := runGoWithEdits(t, []edit{test.removal}, "test", "-vet=off", "-run", testName, test.packagePath)
