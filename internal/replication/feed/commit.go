@@ -225,6 +225,11 @@ func (c *Client) delegateCommit(ctx context.Context, s *session, pending *chain)
 	hasLostCarrier, endCommit := c.omitSentPuts(s, pending, commit)
 	defer endCommit()
 	c.counters.delegatedPuts.Add(uint64(len(puts)))
+	return c.sendCommit(ctx, s, commit, pending.isDone, hasLostCarrier)
+}
+
+// sendCommit is delegateCommit for a finished message. hasLostCarrier runs under c.mu.
+func (c *Client) sendCommit(ctx context.Context, s *session, commit *feedpb.Commit, isDone, hasLostCarrier func() bool) (isAbandoned bool) {
 	c.mu.Lock()
 	s.failedCommits[commit.Id] = false
 	c.mu.Unlock()
@@ -245,8 +250,8 @@ func (c *Client) delegateCommit(ctx context.Context, s *session, pending *chain)
 		}
 	})
 	isInDoubt := withLock(&c.mu, func() bool { return s.isAbandoned || s.failedCommits[commit.Id] || hasLostCarrier() })
-	_ = c.commitWaiters.WaitUntil(ctx, func() bool { return pending.isDone() || isInDoubt() })
-	if pending.isDone() {
+	_ = c.commitWaiters.WaitUntil(ctx, func() bool { return isDone() || isInDoubt() })
+	if isDone() {
 		s.doneCommitCount.Add(1)
 	}
 

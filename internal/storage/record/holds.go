@@ -12,6 +12,7 @@ const (
 	DraftPrefix           = "drafts/"
 	PackPrefix            = "packs/"
 	AcknowledgementPrefix = "gateways/"
+	PutBatchPrefix        = "put-batches/"
 	PairPrefix            = "pairs/"
 )
 
