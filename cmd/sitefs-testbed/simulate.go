@@ -63,7 +63,6 @@ func newSimulateCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.HasPairs, "pairs", false, "give offices two gateways, with splits between them and takeovers")
 	command.Flags().BoolVar(&options.HasSMBClients, "smb", false, "work through SMB clients with leases, deferred closes and reconnects")
 	command.Flags().BoolVar(&options.HasExtendedWorkload, "extended", false, "add lock files to turns, and byte-range locks, named streams and deletes to SMB clients")
-	command.Flags().BoolVar(&options.HasBulkWork, "bulk", false, "store bulk work in batches, and lose its gateway and the sequencers at one of their puts")
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, "first seed")
 	command.Flags().Uint64Var(&seedCount, "count", 10_000, "number of seeds")
 	command.Flags().IntVar(&workerCount, "workers", runtime.GOMAXPROCS(0), "seeds to run at once")

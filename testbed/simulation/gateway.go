@@ -62,7 +62,7 @@ type gatewayMachine struct {
 func (s *simulation) newGateway(name, siteName string) *gatewayMachine {
 	g := &gatewayMachine{
 		machine:  s.newMachine(name, drawElement(s, 5*time.Millisecond, 50*time.Millisecond, 125*time.Millisecond)),
-		siteName: siteName, disks: newDisks(), hasSmallCache: s.drawChance(0.2) && !s.options.HasBulkWork,
+		siteName: siteName, disks: newDisks(), hasSmallCache: s.drawChance(0.2),
 		maxSyncDuration: drawElement(s, time.Millisecond, 30*time.Millisecond),
 		observed:        map[string][]*content{}, isCached: map[string]bool{},
 	}
@@ -128,9 +128,6 @@ func (g *gatewayMachine) newSiteConfig(owner *process) site.Config {
 		OnBatches: func(batches []*record.Batch) {
 			g.observeStatuses(batches)
 			g.checkDirectoryOrder()
-			if g.bulk != nil {
-				g.bulk.observeFeed(g, batches)
-			}
 		},
 	}
 	config.Journal.Disk, config.Journal.SegmentBytes = g.disks.files, drawElement[int64](g.simulation, 4<<10, 32<<10)
@@ -146,10 +143,7 @@ func (g *gatewayMachine) newSiteConfig(owner *process) site.Config {
 		config.Cache.SyncInterval = 0 // It also paces the release of journal space.
 		config.Cache.MaxCacheBytes, config.Cache.MaxJournalBytes = 16<<10, 16<<10
 	}
-	config.Uploader.MinCopiedBytes, config.Uploader.BatchesAllChanges = 1, g.options.Seed%2 == 0
-	if g.bulk != nil {
-		config.Uploader.BatchesAllChanges, config.Uploader.MaxBatchNames = true, g.bulk.maxBatchNames
-	}
+	config.Uploader.MinCopiedBytes = 1
 	if len(g.collectors) > 0 || g.uplink != nil { // The first process of a member precedes the collectors, and reopens its journal.
 		config.Cache.MaxResumeAge = maxResumeAge
 	}

@@ -68,9 +68,6 @@ func (s *session) readChecked(name string) (*content, error) {
 
 // observePut checks each committed put of an entry object.
 func (m *machine) observePut(objectKey string, body []byte) {
-	if object := new(record.BatchObject); strings.HasPrefix(objectKey, storePrefix+record.PutBatchPrefix) && record.Decode(body, object) == nil {
-		m.observeBatchObject(object)
-	}
 	if !strings.HasPrefix(objectKey, storePrefix+"entries/") {
 		return
 	}
@@ -93,7 +90,7 @@ func (m *machine) observePut(objectKey string, body []byte) {
 		}
 	}
 	previous, head := m.model.heads[objectKey], m.model.getVersionContent(header.Head)
-	m.trace("stored %v over %v at %q generation %d, saved at %s, batch %x", head, previous, header.Path, header.Generation, header.Head.Site, header.Head.BatchId)
+	m.trace("stored %v over %v at %q generation %d, saved at %s", head, previous, header.Path, header.Generation, header.Head.Site)
 	if m.model.heads[objectKey] = head; head != nil {
 		head.headCount++
 		if head.update.isHidden(m.scheduler.Now()) && !head.mayBeReplayed {
@@ -131,17 +128,6 @@ func (m *machine) observePut(objectKey string, body []byte) {
 	if m.requestFaultRate <= maxFreshnessFaultRate {
 		storedAt := m.scheduler.Now()
 		m.scheduler.After(freshnessBound, func() { m.checkFreshness(header, storedAt) })
-	}
-}
-
-// observeBatchObject lets the heads of a stored batch be under no name, since any gateway can complete it. Options.HasBulkWork checks that.
-func (m *machine) observeBatchObject(object *record.BatchObject) {
-	m.result.BatchCount++
-	for _, put := range object.Puts {
-		header, _, _ := record.DecodeEntryHeader(put.Object)
-		if head := m.model.getVersionContent(header.GetHead()); head != nil {
-			head.mayBeHidden = true
-		}
 	}
 }
 

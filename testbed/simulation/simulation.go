@@ -37,8 +37,6 @@ type Options struct {
 	// HasExtendedWorkload adds lock files to turns, and byte-range locks, named streams and deletes to SMB clients.
 	// Without it no random number is drawn for those, so a seed keeps its schedule.
 	HasExtendedWorkload bool
-	// HasBulkWork replaces the workload and its checks by those of batches. It combines with no other option.
-	HasBulkWork bool
 	// Trace, if not nil, receives the operations, the faults and the sites' logs.
 	Trace io.Writer
 }
@@ -56,8 +54,6 @@ type Result struct {
 	LockedTurnCount, NoticedEditCount int64
 	// The arrival probe counts its listings, and its opens of a version that is still arriving.
 	ArrivalListingCount, StreamedOpenCount, PulledPackCount int64
-	// BatchCount counts the stored batch objects, and LostMemberCount their puts that another object has refused.
-	BatchCount, LostMemberCount, CanceledBatchCount int64
 	// ExcusedMixCount counts the mixed reads and versions that a known issue explains.
 	ExcusedMixCount int64
 	SMB             smbclient.Counts
@@ -71,9 +67,6 @@ func (r *Result) Add(other Result) {
 	r.LockedTurnCount += other.LockedTurnCount
 	r.NoticedEditCount += other.NoticedEditCount
 	r.ExcusedMixCount += other.ExcusedMixCount
-	r.BatchCount += other.BatchCount
-	r.LostMemberCount += other.LostMemberCount
-	r.CanceledBatchCount += other.CanceledBatchCount
 	r.SMB.Add(other.SMB)
 	r.SplitCount += other.SplitCount
 	r.SaveCount += other.SaveCount
@@ -104,8 +97,6 @@ type simulation struct {
 	result    Result
 	// programs is nil without Options.HasSMBClients.
 	programs *programModel
-	// bulk is nil without Options.HasBulkWork.
-	bulk *bulkModel
 
 	gateways    []*gatewayMachine
 	sequencers  []*sequencerMachine
@@ -142,11 +133,9 @@ func Run(options Options) (Result, error) {
 	if err := s.createVolume(); err != nil {
 		return Result{}, err
 	}
+	s.addMachines()
 	runPhases := s.runSMBWorkload
-	if options.HasBulkWork {
-		s.bulk = s.newBulkModel()
-		runPhases = s.bulk.run
-	} else if s.addMachines(); !options.HasSMBClients {
+	if !options.HasSMBClients {
 		s.addCollectors()
 		runPhases = func() error {
 			s.runWorkload()

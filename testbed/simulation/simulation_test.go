@@ -110,15 +110,3 @@ func TestExtendedWorkloadKeepsThePromises(t *testing.T) {
 	require.Positive(t, total.SMB.StreamWriteCount)
 	require.Positive(t, total.SMB.RemoveCount)
 }
-
-func TestBulkWorkKeepsThePromises(t *testing.T) {
-	var total Result
-	RunSeeds(t.Context(), Options{Seed: 1, HasBulkWork: true}, 100, runtime.GOMAXPROCS(0), func(result Result, err error) {
-		assert.NoError(t, err)
-		total.Add(result)
-	})
-	require.Positive(t, total.BatchCount)
-	require.Positive(t, total.LostMemberCount)
-	require.Positive(t, total.CanceledBatchCount)
-	require.Positive(t, total.ConflictCopyCount)
-}

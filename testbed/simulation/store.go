@@ -73,15 +73,12 @@ func sendRequest[T any](ctx context.Context, sender *process, execute func() (T,
 func (c storeClient) Put(ctx context.Context, key string, body []byte, condition objectstore.Condition) (objectstore.Version, error) {
 	m, body := c.process.machine, slices.Clone(body)
 	objectstore.ReportSent(ctx)
-	isLost := m.isSequencerPutLost != nil && strings.HasPrefix(m.name, "sequencer") && m.isSequencerPutLost(key, body)
-	if isLost || m.bulk != nil && m.bulk.interceptPut(m, key) {
+	if m.isSequencerPutLost != nil && strings.HasPrefix(m.name, "sequencer") && m.isSequencerPutLost(key, body) {
 		return objectstore.Version{}, errors.Join(platform.Sleep(ctx, c.process, requestTimeout), errTimeout)
 	}
 	return sendRequest(ctx, c.process, func() (objectstore.Version, error) {
 		version, err := m.bucket.Put(context.Background(), key, body, condition)
-		if m.bulk != nil {
-			m.bulk.observePut(m, key, body, err)
-		} else if err == nil {
+		if err == nil {
 			m.observePut(key, body)
 		}
 		return version, err

@@ -15,7 +15,7 @@ import (
 // createVolume creates a volume in the newest format. A few seeds start in that of the previous release, and
 // their gateways raise the format after upgradeTime.
 func (s *simulation) createVolume() error {
-	if s.drawChance(0.1) && !s.options.HasBulkWork {
+	if s.drawChance(0.1) {
 		s.upgradeTime = s.drawDuration(time.Second, 40*time.Second)
 	}
 	process, isCreated := s.scheduler.NewProcess(0), false

@@ -54,8 +54,6 @@ type applier struct {
 	State
 	sequence uint64
 	site     string
-	// replaced holds the entries that the outcomes of one batch have replaced so far.
-	replaced map[Key]*record.Entry
 }
 
 // Apply applies one feed batch. It is deterministic, and skips invalid records. Its only error is
@@ -68,7 +66,7 @@ func Apply(state State, batch *record.Batch) error {
 			}
 			state.SetLastApplied(writerID, submission.Site, submission.Number)
 		}
-		applier := applier{State: state, sequence: batch.Sequence, site: submission.GetSite()}
+		applier := applier{state, batch.Sequence, submission.GetSite()}
 		for _, change := range submission.GetRecords() {
 			if version := change.GetFormatVersion(); version > FormatVersion {
 				return fmt.Errorf("%w: feed batch %d needs format version %d, maximum supported is %d",
@@ -91,8 +89,6 @@ func (a applier) applyRecord(change *record.Record) {
 		a.applyIntent(kind.Intent)
 	case *record.Record_Outcome:
 		a.applyOutcome(kind.Outcome)
-	case *record.Record_BatchProgress:
-		a.applyBatchProgress(kind.BatchProgress)
 	case *record.Record_Adoption:
 		a.applyAdoption(kind.Adoption)
 	case *record.Record_ImportedObject:

@@ -14,10 +14,6 @@ func isValidName(directoryID uint64, name string) bool {
 }
 
 func (a applier) applyIntent(intent *record.Intent) {
-	if intent.GetBatch() != nil {
-		a.openBatch(intent)
-		return
-	}
 	if !isValidName(intent.GetDirectoryId(), intent.GetName()) {
 		return
 	}
@@ -49,10 +45,6 @@ func (a applier) applyOutcome(outcome *record.Entry) {
 		if outcome.Generation > deferred.Generation { // A repair has repeated the put.
 			a.releaseOutcomes(key.DirectoryID, a.installOutcome(key, outcome)...)
 		}
-		return
-	}
-	if a.isBatchOutcome(outcome) { // Another site's put has met it, or it repeats a lost put of the batch.
-		a.applyBatchProgress(&record.BatchProgress{BatchId: outcome.Version.BatchId, Heads: []*record.Entry{outcome}})
 		return
 	}
 	if !repeatsHead(outcome, old) && a.deferOutcome(key, outcome) {
@@ -128,7 +120,6 @@ func dropChangeFields(version *record.Version) *record.Version {
 	version.Predecessors, version.PreviousNames, version.HasStoredFileId = nil, nil, false
 	version.UnchangedFields, version.RenamesParent, version.RacesRename = 0, false, false
 	version.DocumentNames, version.SeenSequence, version.ReplacedDescriptor = nil, 0, nil
-	version.BatchId = 0
 	version.Replaced = dropChangeFields(version.Replaced)
 	return version
 }

@@ -51,15 +51,14 @@ func (a applier) resolveHead(key Key, head, old *record.Version) *record.Version
 		a.releaseFile(key, old, nil)
 		return head
 	}
-	reader, vacated := a.findVacatedSource(key, head)
-	result := Resolve(reader, key, live)
+	result := Resolve(a, key, live)
 	if result.HasAccessConflict {
 		a.reportAccessConflict(key.DirectoryID, head.Name, head.Site, head.User, result.Metadata)
 	}
 	isMoved := result.Holder != Key{} && result.Holder != key
 	if head.IsTombstone && result.Holder != key { // The ID belongs to the name that the file was renamed to, if any.
 		result.Metadata = ReplaceFileID(a, key, live.SaveId, result.Metadata)
-	} else if isMoved && result.Holder != vacated {
+	} else if isMoved {
 		a.recordRenameSource(result.Holder, head)
 		a.takeFileID(result.Holder)
 	}

@@ -116,7 +116,7 @@ func (a applier) listReleasable(key Key) (outcomes []*record.Entry) {
 	isListed := map[Key]bool{key: true}
 	for queue := []Key{key}; len(queue) > 0; queue = queue[1:] {
 		outcome := a.GetIntent(queue[0]).GetDeferredOutcome()
-		if outcome == nil || a.isBatchOutcome(outcome) {
+		if outcome == nil {
 			return nil
 		}
 		outcomes = append(outcomes, outcome)

@@ -121,7 +121,7 @@ func CopyVersion(version *record.Version) *record.Version {
 		DataId: version.DataId, LineId: version.LineId, PossiblyOverwrittenSaveId: version.PossiblyOverwrittenSaveId,
 		ShownTime: version.ShownTime, AcceptTime: version.AcceptTime, IsConfirmation: version.IsConfirmation,
 		RenamesParent: version.RenamesParent, RacesRename: version.RacesRename, SeenSequence: version.SeenSequence,
-		ReplacedDescriptor: version.ReplacedDescriptor, BatchId: version.BatchId,
+		ReplacedDescriptor: version.ReplacedDescriptor,
 	}
 }
 

@@ -66,8 +66,6 @@ type ClientConfig struct {
 	SessionSite string
 	// AreChangesHeld, if set, delays each attempt of every put, and WaitWhileHeld, for as long as it returns true. It must not block.
 	AreChangesHeld func() bool
-	// ResolveLostPut, if set, stores the changes of put in the way that their race requires, and reports whether they are stored.
-	ResolveLostPut func(ctx context.Context, put LostPut) (isResolved bool, err error)
 	// Recovery may be nil.
 	Recovery Recovery
 	// Packs receives the packs that Relays push, if both are set.

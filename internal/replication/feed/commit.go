@@ -225,11 +225,6 @@ func (c *Client) delegateCommit(ctx context.Context, s *session, pending *chain)
 	hasLostCarrier, endCommit := c.omitSentPuts(s, pending, commit)
 	defer endCommit()
 	c.counters.delegatedPuts.Add(uint64(len(puts)))
-	return c.sendCommit(ctx, s, commit, pending.isDone, hasLostCarrier)
-}
-
-// sendCommit is delegateCommit for a finished message. hasLostCarrier runs under c.mu.
-func (c *Client) sendCommit(ctx context.Context, s *session, commit *feedpb.Commit, isDone, hasLostCarrier func() bool) (isAbandoned bool) {
 	c.mu.Lock()
 	s.failedCommits[commit.Id] = false
 	c.mu.Unlock()
@@ -250,8 +245,8 @@ func (c *Client) sendCommit(ctx context.Context, s *session, commit *feedpb.Comm
 		}
 	})
 	isInDoubt := withLock(&c.mu, func() bool { return s.isAbandoned || s.failedCommits[commit.Id] || hasLostCarrier() })
-	_ = c.commitWaiters.WaitUntil(ctx, func() bool { return isDone() || isInDoubt() })
-	if isDone() {
+	_ = c.commitWaiters.WaitUntil(ctx, func() bool { return pending.isDone() || isInDoubt() })
+	if pending.isDone() {
 		s.doneCommitCount.Add(1)
 	}
 

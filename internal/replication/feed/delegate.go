@@ -82,7 +82,7 @@ func (s *Sequencer) receiveCommits(ctx context.Context, p *peer, gateway *stream
 				CopiedContents: put.CopiedContents, PendingPackIDs: put.PendingPackIds, IsBackground: commit.IsBackground,
 			})
 		}
-		sizeBytes := int64(minCommitBytes + sumObjectBytes(puts) + len(commit.BatchObject))
+		sizeBytes := int64(minCommitBytes + sumObjectBytes(puts))
 		for _, put := range puts {
 			if len(put.delta.data) > 0 {
 				sizeBytes += delta.MaxContentBytes
@@ -90,13 +90,7 @@ func (s *Sequencer) receiveCommits(ctx context.Context, p *peer, gateway *stream
 		}
 		activeBytes.Add(sizeBytes)
 		s.runtime.Go(func() {
-			var err error
-			if commit.BatchId != 0 {
-				err = s.executeBatch(ctx, p, commit)
-			} else {
-				err = s.executeCommit(ctx, p, repeatedIDs, puts, commit.Position)
-			}
-			if err != nil && ctx.Err() == nil && commit.Id != 0 {
+			if err := s.executeCommit(ctx, p, repeatedIDs, puts, commit.Position); err != nil && ctx.Err() == nil && commit.Id != 0 {
 				s.counters.failedCommits.Add(1)
 				s.logger.Info("returning a commit to its gateway", "site", p.site, "error", err)
 				_ = gateway.send(ctx, &feedpb.Delivery{FailedCommitId: commit.Id})

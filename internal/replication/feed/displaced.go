@@ -202,8 +202,6 @@ func (c *Client) shouldRepublish(ctx context.Context, change *record.Record) boo
 		// A bucket that several backups were synced to has batches whose entry objects it never had.
 		_, err := c.get(ctx, namespace.GetEntryKey(kind.Outcome).ObjectKey(), objectstore.GetOptions{VersionID: kind.Outcome.VersionId, Length: 1})
 		return err == nil
-	case *record.Record_BatchProgress:
-		return !slices.ContainsFunc(kind.BatchProgress.Heads, func(head *record.Entry) bool { return !c.shouldRepublish(ctx, newOutcomeRecord(head)) })
 	case *record.Record_Intent, *record.Record_MetadataChange, *record.Record_DirectoryOperation, *record.Record_Report:
 		return true
 	}

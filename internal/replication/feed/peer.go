@@ -216,6 +216,6 @@ func (s *Sequencer) buildResponse(p *peer) *feedpb.Response {
 	isHeard := isWithin(s.runtime, p.requestTime, s.tuning.getFailoverTimeout())
 	return &feedpb.Response{
 		SequencerId: s.appender.id, Position: position, IsHealthy: isHealthy && isHeard, Batches: batches, IsStoreSlow: s.appender.latency.isSlow(),
-		EarlyOutcomes: earlyOutcomes, AcceptsReferences: true, AcceptsBatches: true,
+		EarlyOutcomes: earlyOutcomes, AcceptsReferences: true,
 	}
 }

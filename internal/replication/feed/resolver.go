@@ -10,7 +10,6 @@ import (
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
-	"sitefs/internal/replication/putbatch"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
@@ -164,17 +163,6 @@ func (c *Client) resolveIntent(ctx context.Context, watch *watchedIntent, reques
 	}
 	if !c.isUnresolved(watch.Intent) { // It was closed during the wait for the permit.
 		requestPermits.Release()
-		return
-	}
-	if watch.Batch != nil {
-		requestPermits.Release()
-		batchCtx, cancel := c.runtime.WithTimeout(ctx, commitTimeout+watch.fenceTimeout)
-		defer cancel()
-		if err := c.resolveBatch(batchCtx, watch); batchCtx.Err() != nil {
-			watch.fenceTimeout = min(4*watch.fenceTimeout, maxFenceTimeout)
-		} else if err != nil {
-			c.logger.Warn("cannot complete a batch; retrying later", "key", putbatch.FormatKey(watch.DirectoryId), "error", err)
-		}
 		return
 	}
 	var head *record.Entry

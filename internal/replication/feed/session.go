@@ -48,8 +48,8 @@ type session struct {
 	// failedCommits has an entry for each commit in flight, which is true once it has failed.
 	failedCommits map[uint64]bool
 	// sentPuts has the commit in flight that carries each put.
-	sentPuts                          map[putID]*sentCommit
-	acceptsReferences, acceptsBatches bool
+	sentPuts          map[putID]*sentCommit
+	acceptsReferences bool
 }
 
 // maintainSession keeps a session with one sequencer, whether or not it is the active one.
@@ -186,7 +186,7 @@ func (c *Client) receiveResponses(s *session) error {
 			}
 			s.healthyTime = s.responseTime
 		}
-		s.acceptsReferences, s.acceptsBatches = response.AcceptsReferences, response.AcceptsBatches
+		s.acceptsReferences = response.AcceptsReferences
 		hasChanged := s.isHealthy != response.IsHealthy
 		s.isHealthy, s.isStoreSlow = response.IsHealthy, response.IsStoreSlow
 		c.mu.Unlock()

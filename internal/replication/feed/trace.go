@@ -42,7 +42,7 @@ func traceOutcomes(logger *slog.Logger, stage Stage, batches ...*record.Batch) {
 	for _, batch := range batches {
 		for _, submission := range batch.Submissions {
 			for _, change := range submission.Records {
-				for _, outcome := range change.ListOutcomes() {
+				if outcome := change.GetOutcome(); outcome != nil {
 					Trace(logger, stage, outcome.Version.GetSaveId())
 				}
 			}

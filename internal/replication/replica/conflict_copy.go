@@ -55,13 +55,6 @@ func (t *Transaction) AddConflictCopy(directoryID uint64, version *record.Versio
 	return name, err
 }
 
-// KeepLostVersion makes a conflict copy of version, which has lost its name to winner at another site, unless one exists. It
-// reports whether that copy is stored.
-func (t *Transaction) KeepLostVersion(directoryID uint64, version, winner *record.Version) (isStored bool, err error) {
-	_, changeID, err := t.stageConflictCopy(directoryID, version, winner)
-	return changeID == 0 && err == nil, err
-}
-
 // markReplacement sets FollowsConflictCopy in the pending change, if any, that replaced the save saveID of key. Its
 // queue may have moved to a conflict name.
 func (t *Transaction) markReplacement(key namespace.Key, saveID uint64) {
@@ -348,7 +341,6 @@ func (r *Reconciliation) moveChanges(changes []*record.Change, target conflictNa
 		file.SeenGeneration = entry.GetGeneration()
 		file.IsSuperseded, file.Attempt, file.OpenedHash = false, nil, nil
 		file.CannotBeHead, file.IsContested = false, true
-		file.BatchId, file.HasLostBatchPut = 0, false
 		if index == 0 {
 			setBase(file, base)
 			file.IsMetadataOnly = false

@@ -97,7 +97,7 @@ func (r *Replica) isNextOutcome(early earlyOutcomes, outcome *record.Entry) (boo
 	}
 	key, reader := namespace.GetEntryKey(outcome), &fileReader{index: r.config.Index, early: early.Preview}
 	intent, old := r.config.Index.GetOpenIntent(key), reader.GetEntry(key)
-	isInGroup := intent.GetDeferredOutcome() != nil || len(intent.GetSuccessorNames()) > 0 || outcome.Version.BatchId != 0
+	isInGroup := intent.GetDeferredOutcome() != nil || len(intent.GetSuccessorNames()) > 0
 	isNewSave := outcome.Generation > old.GetGeneration() && outcome.Version.SaveId != old.GetVersion().GetSaveId()
 	isUndecided := func(put *record.PutReference) bool {
 		return put.ObjectSize > 0 || reader.GetEntry(namespace.NewKey(key.DirectoryID, put.Name)).GetGeneration() <= put.BaseGeneration

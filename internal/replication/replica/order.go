@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"hash/fnv"
-	"slices"
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/record"
@@ -53,22 +52,6 @@ func (v *View) VisitPredecessors(change *record.Change, visit func(*record.Chang
 // VisitClientChanges is VisitPredecessors for the changes up to lastID.
 func (v *View) VisitClientChanges(change *record.Change, lastID uint64, visit func(*record.Change) bool) {
 	visitClientIndex(v.replica.pending.byClient, change, lastID, visit)
-}
-
-// ListFirstChanges returns the oldest pending changes of a client in a directory, at most maxCount.
-func (v *View) ListFirstChanges(directoryID, clientID uint64, maxCount int) (changes []*record.Change) {
-	for _, index := range [...]clientIndex{v.replica.pending.byClient, v.replica.pending.contestedByClient} {
-		endCount := len(changes) + maxCount
-		index.visitBackwardFrom(clientPosition{directoryID, clientID, 0}, func(position clientPosition, change *record.Change) bool {
-			isOfClient := position.directoryID == directoryID && position.clientID == clientID
-			if isOfClient {
-				changes = append(changes, change)
-			}
-			return isOfClient && len(changes) < endCount
-		})
-	}
-	slices.SortFunc(changes, func(a, b *record.Change) int { return cmp.Compare(a.Id, b.Id) })
-	return changes[:min(len(changes), maxCount)]
 }
 
 // VisitContestedChanges is VisitClientChanges for the changes that it omits.

@@ -99,15 +99,6 @@ func (m *orderedMap[K, V]) orderKeys() {
 // visitFrom calls visit, in order, for the keys from first until it returns false. It holds no lock during a
 // call, so visit may wait for a writer of m.
 func (m *orderedMap[K, V]) visitFrom(first K, visit func(K, V) bool) {
-	m.visitPages(first, false, visit)
-}
-
-// visitBackwardFrom is visitFrom in the reverse order.
-func (m *orderedMap[K, V]) visitBackwardFrom(first K, visit func(K, V) bool) {
-	m.visitPages(first, true, visit)
-}
-
-func (m *orderedMap[K, V]) visitPages(first K, isBackward bool, visit func(K, V) bool) {
 	if m.getCount() == 0 {
 		return
 	}
@@ -116,7 +107,7 @@ func (m *orderedMap[K, V]) visitPages(first K, isBackward bool, visit func(K, V)
 	}
 	var page [visitPageSize + 1]K // The last key starts the next page.
 	for count := len(page); count == len(page); first = page[visitPageSize] {
-		count = m.copyKeys(page[:], first, isBackward)
+		count = m.copyKeys(page[:], first)
 		for _, key := range page[:min(count, visitPageSize)] {
 			if value, exists := m.lookup(key); exists && !visit(key, value) {
 				return
@@ -126,18 +117,13 @@ func (m *orderedMap[K, V]) visitPages(first K, isBackward bool, visit func(K, V)
 }
 
 // copyKeys fills page with the keys from first, and returns their number.
-func (m *orderedMap[K, V]) copyKeys(page []K, first K, isBackward bool) (count int) {
+func (m *orderedMap[K, V]) copyKeys(page []K, first K) (count int) {
 	m.keysMu.RLock()
 	defer m.keysMu.RUnlock()
-	copyKey := func(key K) bool {
+	m.keys.AscendGreaterOrEqual(first, func(key K) bool {
 		page[count] = key
 		count++
 		return count < len(page)
-	}
-	if isBackward {
-		m.keys.DescendLessOrEqual(first, copyKey)
-	} else {
-		m.keys.AscendGreaterOrEqual(first, copyKey)
-	}
+	})
 	return count
 }

@@ -201,12 +201,6 @@ func (r *Reconciliation) SaveOverEntry(entry *record.Entry, combined *record.Ver
 	return err
 }
 
-// IsDirectoryKnown reports whether the feed or a pending make has the directory id.
-func (v *View) IsDirectoryKnown(id uint64) bool {
-	directory, _ := v.replica.config.Index.GetDirectory(id) // RecoverDirectory reports an error.
-	return directory != nil || v.replica.pending.getMakeID(id) != 0
-}
-
 // RecoverDirectory returns nil if the directory id exists in the feed. Otherwise it returns the
 // pending make of id, and stages one in the root if the journal or a restored bucket lacks the original. That has the
 // access rights of its first file or subdirectory, and a report.

@@ -39,10 +39,8 @@ func (s *recentSequences) addBatches(batches []*record.Batch, ownSite string) {
 	for _, batch := range batches {
 		for _, submission := range batch.Submissions {
 			for _, item := range submission.Records {
-				for _, outcome := range item.ListOutcomes() {
-					if version := outcome.GetVersion(); version.GetSeenSequence() != 0 {
-						s.seenBySaveID.Set(version.SaveId, version.SeenSequence, sequenceSizeBytes)
-					}
+				if version := item.GetOutcome().GetVersion(); version.GetSeenSequence() != 0 {
+					s.seenBySaveID.Set(version.SaveId, version.SeenSequence, sequenceSizeBytes)
 				}
 				if operation := item.GetDirectoryOperation(); operation.GetKind() == record.DirectoryOperation_KIND_REMOVE && submission.Site != ownSite {
 					s.otherRemovals.Set(siteRemoval{operation.DirectoryId, submission.Site}, batch.Sequence, sequenceSizeBytes)

@@ -158,10 +158,6 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 	hasSameAuthor := namespace.IsSameAuthor(namespace.GetAuthor(local), namespace.GetAuthor(head))
 	mayBeOutdated := r.WasReplayed(queue[0].Id) && (hasSameAuthor || u.isHistoryIncomplete)
 	mayWin := !mayBeOutdated && !race.Local.KeepsRenameSource && !first.IsConflictCopy && first.RebaseCount < maxRebaseCount
-	if count := countLostMember(queue); count > 0 && mayWin { // A resolver may have given it a conflict name.
-		_, copied, err := r.FindCopy(u.task.key, getLastVersion(queue[:count]))
-		mayWin = err == nil && copied.Version.GetSaveId() != getLastVersion(queue[:count]).SaveId
-	}
 	winningSide, winner, loser := merge.Remote, head, local
 	isLocalPreferred := race.IsLocalLater
 	// An undo may be a viewer's that restores its header, so the other edit keeps the name.

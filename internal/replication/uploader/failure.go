@@ -36,11 +36,6 @@ func (u *upload) isPermanent(err error) bool {
 	return cache.IsStoredDamage(err) || errors.Is(err, objectstore.ErrArchived) || u.isolatedDenialCount >= minIsolatedDenialCount
 }
 
-// mayBePermanent reports whether err can be one that isPermanent accepts, or damage in the journal.
-func mayBePermanent(err error) bool {
-	return cache.IsStoredDamage(err) || errors.Is(err, cache.ErrDamaged) || errors.Is(err, objectstore.ErrArchived) || errors.Is(err, objectstore.ErrAccessDenied)
-}
-
 func (u *upload) canReadVolume() bool {
 	ctx, cancel := u.config.Runtime.WithTimeout(u.runContext, probeTimeout)
 	defer cancel()

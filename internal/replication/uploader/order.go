@@ -60,9 +60,7 @@ func (u *upload) findUncontestedPredecessor(r *replica.Reconciliation, change *r
 			return true
 		}
 		result.change = earlier
-		if isInBatch(queue) {
-			result.mustBeStored = true
-		} else if slices.Contains(attempted, earlier) {
+		if slices.Contains(attempted, earlier) {
 			result.attempt = getCurrentAttempt(attempted, entry)
 		}
 		return false

@@ -26,8 +26,6 @@ type upload struct {
 	hasGroupPrefetchFailed bool
 	// isEmbedded is set if the task of another name only builds the put. Its changes can be retired meanwhile.
 	isEmbedded bool
-	// batchID is the batch for which the task only builds the put, or 0.
-	batchID uint64
 	// embeddedKeys are the other names of the group that attemptSerialGroup has formed, until its first put is planned.
 	embeddedKeys []namespace.Key
 	// isHeadConfirmed is set once the bucket's head has been compared with the index in this conflict.
@@ -68,9 +66,6 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 	entry, err := r.GetEntry(u.task.key)
 	if err != nil {
 		return nil, err
-	}
-	if u.awaitBatch(queue) {
-		return nil, nil
 	}
 	u.trackHiddenCopy(queue, entry)
 	if u.mayHaveHiddenCopy && namespace.IsLive(entry.GetVersion()) && entry.Version.ConflictOf != "" {
@@ -124,8 +119,7 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 	if isBypassed, err := u.bypassFailedPrerequisite(r, queue, entry); isBypassed {
 		return replan, err
 	}
-	isBatched := u.isLeftToBatches(r, queue, entry)
-	if u.awaitDestinationOnly(r, queue, entry) || !isBatched && u.skipIntermediateName(r, queue, entry) {
+	if u.awaitDestinationOnly(r, queue, entry) || u.skipIntermediateName(r, queue, entry) {
 		return nil, nil
 	}
 	if count := countRenamedNewFile(r, queue, entry); count > 0 {
@@ -143,9 +137,6 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 	}
 	if next, mayPut, err := u.planRenameSource(r, queue, entry); !mayPut {
 		return next, err
-	}
-	if isBatched {
-		return u.newBatchPrefetchStep(queue, entry), nil
 	}
 	if attempted := listAttempted(queue); attempted != nil && !isDecided(attempted, entry) {
 		// An adoption decides no put. If it arrived after the attempt, the put must not name it as its parent.
@@ -180,9 +171,6 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 		if r.WasReplayed(queue[0].Id) {
 			u.decidedRaces.addKey(u.task.key)
 		}
-	}
-	if count := countLostMember(queue); count > 0 && !replica.IsMetadataOnly(queue[:count]) {
-		return u.planLostMember(r, queue, count, readyCount, entry)
 	}
 	if precedesRenamedNewFile(r, queue, entry) { // Once the name is absent, its later uses need no puts.
 		queue, readyCount = queue[:1], min(readyCount, 1)

@@ -110,10 +110,6 @@ func (u *upload) newHead(r *replica.Reconciliation, changes []*record.Change, en
 	if u.config.Replica.FormatVersion() >= namespace.FormatVersion3 {
 		keepConflictOf(head, changes, entry)
 	}
-	if head.BatchId = changes[len(changes)-1].GetFile().BatchId; u.batchID != 0 {
-		head.BatchId = u.batchID
-		return head, nil
-	}
 	head.Predecessors, err = u.listPredecessors(r, changes)
 	return head, err
 }
@@ -284,7 +280,7 @@ func (u *upload) prepareSave(ctx context.Context, version *record.Version, delta
 
 // checkPrepared wraps the error, if any, of preparing version, which it reports if the content is damaged.
 func (u *upload) checkPrepared(ctx context.Context, version *record.Version, err error) error {
-	if err == nil || u.isEmbedded || u.batchID != 0 {
+	if err == nil || u.isEmbedded {
 		return err
 	}
 	u.failedSaveID = version.SaveId

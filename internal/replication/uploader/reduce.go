@@ -167,9 +167,7 @@ func (u *upload) hold(change *record.Change, duration time.Duration) bool {
 }
 
 // countFitting returns the length of the longest prefix of queue that fits one entry object.
-func countFitting(queue []*record.Change) int { return countFittingSaves(queue, maxSavesPerPut) }
-
-func countFittingSaves(queue []*record.Change, maxSaveCount int) int {
+func countFitting(queue []*record.Change) int {
 	if last := getLastVersion(queue); isTransient(last.Name) && len(listHistory(queue, last)) == 0 {
 		return len(queue) // Only the head is stored.
 	}
@@ -182,7 +180,7 @@ func countFittingSaves(queue []*record.Change, maxSaveCount int) int {
 			}
 			inlineBytes += int64(len(file.Version.Metadata.GetSecurityDescriptor()))
 			contentBytes += file.Version.Content.GetSize()
-			if saveCount > maxSaveCount || inlineBytes > maxInlineBytesPerPut || saveCount > 1 && contentBytes > maxContentBytesPerPut {
+			if saveCount > maxSavesPerPut || inlineBytes > maxInlineBytesPerPut || saveCount > 1 && contentBytes > maxContentBytesPerPut {
 				return index
 			}
 		}

@@ -28,14 +28,9 @@ func listRenameSources(changes []*record.Change) (tombstones []*record.Change) {
 	return tombstones
 }
 
-// listUnpairedSources returns those of listRenameSources whose destinations other sites may have seen.
-func listUnpairedSources(view *replica.View, queue []*record.Change) []*record.Change {
-	return slices.DeleteFunc(listRenameSources(queue[countLostMember(queue):]), func(tombstone *record.Change) bool { return view.GetPendingDestination(tombstone) != nil })
-}
-
 // planRenameSource reports whether the put of queue, if that has the tombstone of a rename, may be planned.
 func (u *upload) planRenameSource(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) (next step, mayPut bool, err error) {
-	tombstones := listUnpairedSources(r.View, queue)
+	tombstones := slices.DeleteFunc(listRenameSources(queue), func(tombstone *record.Change) bool { return r.GetPendingDestination(tombstone) != nil })
 	if len(tombstones) == 0 || !namespace.IsLive(entry.GetVersion()) {
 		return nil, true, nil
 	}

@@ -186,25 +186,6 @@ func (s *scheduler) wakeAfter(job job, delay time.Duration) {
 	s.addTimer(job, s.runtime.Now().Add(delay))
 }
 
-// wakeNow schedules job.
-func (s *scheduler) wakeNow(job job) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.schedule(job, urgencyNone)
-}
-
-// startTask runs run, which belongs to no target, until the scheduler stops.
-func (s *scheduler) startTask(run func(context.Context)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if ctx := s.ctx; ctx.Err() == nil {
-		s.group.Go(func() error {
-			run(ctx)
-			return nil
-		})
-	}
-}
-
 // addTimer needs s.mu. deadline must derive from Runtime.Now, so that a step of the wall clock does not move it.
 func (s *scheduler) addTimer(job job, deadline time.Time) {
 	s.timerCount++

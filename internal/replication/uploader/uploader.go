@@ -46,15 +46,11 @@ type Config struct {
 	MinCopiedBytes int64
 	// BacklogBytes, if set, replaces the bound on the files that upload at once.
 	BacklogBytes int64
-	// BatchesAllChanges starts batches at a client's first pending change in a directory, instead of in bulk.
-	BatchesAllChanges bool
-	// MaxBatchNames, if set, replaces the bound on the puts of one batch.
-	MaxBatchNames int
 }
 
 // Statistics counts the uploader's work since the start of the process.
 type Statistics struct {
-	PutCount, BatchCount int64
+	PutCount int64
 	// ConflictCount is the number of conflict copies that conflicts at upload have caused.
 	ConflictCount int64
 	ErrorCount    int64
@@ -68,7 +64,6 @@ type Uploader struct {
 	config    Config
 	scheduler *scheduler
 	flights   *flights
-	batcher   *batcher
 	isRunning atomic.Bool
 	// payloads recycles the *[]byte of entryBuilder.
 	// It is a pointer because the runtime keeps a used pool, and any struct around it, alive for two collections.
@@ -101,7 +96,6 @@ func New(config Config) *Uploader {
 	u.payloads.New = func() any { return new([]byte) }
 	u.scheduler, u.started = newScheduler(config.Runtime, u.planTask), config.Runtime.NewEvent()
 	u.scheduler.queue.CapacityBytes = config.BacklogBytes
-	u.batcher = newBatcher(u)
 	return u
 }
 
@@ -147,7 +141,7 @@ func (o observer) OnChangeAdded(change *record.Change) {
 // Statistics returns the current counts.
 func (u *Uploader) Statistics() Statistics {
 	return Statistics{
-		PutCount: u.putCount.Load(), BatchCount: u.batcher.batchCount.Load(), ConflictCount: u.conflictCount.Load(), ErrorCount: u.errorCount.Load(),
+		PutCount: u.putCount.Load(), ConflictCount: u.conflictCount.Load(), ErrorCount: u.errorCount.Load(),
 		SearchedChangeCount: u.searchedChangeCount.Load(), Throttle: u.throttle.getStatistics(u.config.Runtime.Now()),
 	}
 }

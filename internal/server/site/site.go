@@ -205,7 +205,6 @@ func (s *Site) openSynchronization() {
 	c.Feed.Packs, c.Feed.ReadCached, c.Feed.FindDeltaBase = s.Cache, s.Cache.ReadCached, s.Cache.FindDeltaBase
 	c.Feed.OnMissingPacks, c.Feed.Recovery = s.Cache.ForgetPacks, feedRecovery{s}
 	c.Feed.IsPutHeld = c.Membership.isPutHeld
-	c.Feed.ResolveLostPut = func(ctx context.Context, put feed.LostPut) (bool, error) { return s.Uploader.ResolveLostPut(ctx, put) }
 	s.Feed = feed.NewClient(c.Feed)
 	c.Maintenance.Runtime, c.Maintenance.Logger, c.Maintenance.Site = c.Runtime, c.Logger, c.Name
 	c.Maintenance.Index, c.Maintenance.Feed, c.Maintenance.Store = s.Index, s.Feed, s.Store

@@ -64,10 +64,6 @@ func listMentions(batches []*record.Batch) (mentions []mention) {
 				switch kind := change.GetKind().(type) {
 				case *record.Record_Outcome:
 					addEntry(kind.Outcome)
-				case *record.Record_BatchProgress:
-					for _, head := range kind.BatchProgress.GetHeads() {
-						addEntry(head)
-					}
 				case *record.Record_Adoption:
 					addEntry(kind.Adoption)
 				case *record.Record_MetadataChange:

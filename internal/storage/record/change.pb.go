@@ -286,10 +286,6 @@ type FileChange struct {
 	RemovesInheritedSave bool `protobuf:"varint,142,opt,name=removes_inherited_save,json=removesInheritedSave,proto3" json:"removes_inherited_save,omitempty"`
 	// In a tombstone: another site has deleted the file too, and would undo that because this site has moved its directory.
 	PreventsRestore bool `protobuf:"varint,210,opt,name=prevents_restore,json=preventsRestore,proto3" json:"prevents_restore,omitempty"`
-	// In the last change of a member of a PutBatch, until the batch has ended: its ID.
-	BatchId uint64 `protobuf:"fixed64,300,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
-	// The put of that member has lost, so the task of its name resolves the race.
-	HasLostBatchPut bool `protobuf:"varint,301,opt,name=has_lost_batch_put,json=hasLostBatchPut,proto3" json:"has_lost_batch_put,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -534,20 +530,6 @@ func (x *FileChange) GetPreventsRestore() bool {
 	return false
 }
 
-func (x *FileChange) GetBatchId() uint64 {
-	if x != nil {
-		return x.BatchId
-	}
-	return 0
-}
-
-func (x *FileChange) GetHasLostBatchPut() bool {
-	if x != nil {
-		return x.HasLostBatchPut
-	}
-	return false
-}
-
 // LocalWrite is a journal record that sets or deletes a key of the gateway's local state.
 type LocalWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -618,7 +600,7 @@ const file_change_proto_rawDesc = "" +
 	"\x13directory_operation\x18\x06 \x01(\v2!.sitefs.record.DirectoryOperationH\x00R\x12directoryOperation\x12/\n" +
 	"\x06report\x18\a \x01(\v2\x15.sitefs.record.ReportH\x00R\x06report\x12'\n" +
 	"\x0ffollows_removal\x18\b \x01(\bR\x0efollowsRemovalB\x06\n" +
-	"\x04kind\"\x80\f\n" +
+	"\x04kind\"\xb6\v\n" +
 	"\n" +
 	"FileChange\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
@@ -654,9 +636,7 @@ const file_change_proto_rawDesc = "" +
 	"\x12is_recovered_draft\x18\x8c\x01 \x01(\bR\x10isRecoveredDraft\x12-\n" +
 	"\x12earlier_series_ids\x18\x8d\x01 \x03(\x06R\x10earlierSeriesIds\x125\n" +
 	"\x16removes_inherited_save\x18\x8e\x01 \x01(\bR\x14removesInheritedSave\x12*\n" +
-	"\x10prevents_restore\x18\xd2\x01 \x01(\bR\x0fpreventsRestore\x12\x1a\n" +
-	"\bbatch_id\x18\xac\x02 \x01(\x06R\abatchId\x12,\n" +
-	"\x12has_lost_batch_put\x18\xad\x02 \x01(\bR\x0fhasLostBatchPut\"\x9f\x01\n" +
+	"\x10prevents_restore\x18\xd2\x01 \x01(\bR\x0fpreventsRestore\"\x9f\x01\n" +
 	"\bSaveStep\x12\x19\n" +
 	"\x15SAVE_STEP_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSAVE_STEP_WRITE\x10\x01\x12\x1d\n" +

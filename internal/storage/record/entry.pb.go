@@ -1129,10 +1129,8 @@ type Version struct {
 	// From format version 5, never in the index: the descriptor that the file which this version replaces or deletes inherited
 	// at that moment, if it stored none.
 	ReplacedDescriptor []byte `protobuf:"bytes,153,opt,name=replaced_descriptor,json=replacedDescriptor,proto3" json:"replaced_descriptor,omitempty"`
-	// From format version 6, only in the head of an entry object and its outcome: the PutBatch that it applies with.
-	BatchId       uint64 `protobuf:"fixed64,300,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -1401,13 +1399,6 @@ func (x *Version) GetReplacedDescriptor() []byte {
 		return x.ReplacedDescriptor
 	}
 	return nil
-}
-
-func (x *Version) GetBatchId() uint64 {
-	if x != nil {
-		return x.BatchId
-	}
-	return 0
 }
 
 // Entry is the stored head of one file name, as the feed and the index carry it.
@@ -1955,7 +1946,7 @@ const file_entry_proto_rawDesc = "" +
 	"\rexpected_etag\x18\x03 \x01(\tR\fexpectedEtag\x12#\n" +
 	"\robject_offset\x18\x04 \x01(\rR\fobjectOffset\x12\x1f\n" +
 	"\vobject_size\x18\x05 \x01(\rR\n" +
-	"objectSize\"\xa6\v\n" +
+	"objectSize\"\x8a\v\n" +
 	"\aVersion\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1996,8 +1987,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x0erenames_parent\x18Q \x01(\bR\rrenamesParent\x12!\n" +
 	"\fraces_rename\x18R \x01(\bR\vracesRename\x12>\n" +
 	"\x0edocument_names\x18S \x03(\v2\x17.sitefs.record.FileNameR\rdocumentNames\x120\n" +
-	"\x13replaced_descriptor\x18\x99\x01 \x01(\fR\x12replacedDescriptor\x12\x1a\n" +
-	"\bbatch_id\x18\xac\x02 \x01(\x06R\abatchId\"\xf1\x01\n" +
+	"\x13replaced_descriptor\x18\x99\x01 \x01(\fR\x12replacedDescriptor\"\xf1\x01\n" +
 	"\x05Entry\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
 	"\aversion\x18\x02 \x01(\v2\x16.sitefs.record.VersionR\aversion\x12\x1e\n" +

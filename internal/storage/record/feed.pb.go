@@ -21,62 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type BatchMember_State int32
-
-const (
-	// The feed has no result of the put.
-	BatchMember_STATE_OPEN BatchMember_State = 0
-	// The put has succeeded. The intent of its name holds the outcome.
-	BatchMember_STATE_HELD BatchMember_State = 1
-	// The key has another object, and the member's changes are stored only in the batch object.
-	BatchMember_STATE_LOST BatchMember_State = 2
-	// The outcome has applied, or the race has been resolved.
-	BatchMember_STATE_DONE BatchMember_State = 3
-)
-
-// Enum value maps for BatchMember_State.
-var (
-	BatchMember_State_name = map[int32]string{
-		0: "STATE_OPEN",
-		1: "STATE_HELD",
-		2: "STATE_LOST",
-		3: "STATE_DONE",
-	}
-	BatchMember_State_value = map[string]int32{
-		"STATE_OPEN": 0,
-		"STATE_HELD": 1,
-		"STATE_LOST": 2,
-		"STATE_DONE": 3,
-	}
-)
-
-func (x BatchMember_State) Enum() *BatchMember_State {
-	p := new(BatchMember_State)
-	*p = x
-	return p
-}
-
-func (x BatchMember_State) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (BatchMember_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_feed_proto_enumTypes[0].Descriptor()
-}
-
-func (BatchMember_State) Type() protoreflect.EnumType {
-	return &file_feed_proto_enumTypes[0]
-}
-
-func (x BatchMember_State) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use BatchMember_State.Descriptor instead.
-func (BatchMember_State) EnumDescriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{6, 0}
-}
-
 type DirectoryOperation_Kind int32
 
 const (
@@ -117,11 +61,11 @@ func (x DirectoryOperation_Kind) String() string {
 }
 
 func (DirectoryOperation_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_feed_proto_enumTypes[1].Descriptor()
+	return file_feed_proto_enumTypes[0].Descriptor()
 }
 
 func (DirectoryOperation_Kind) Type() protoreflect.EnumType {
-	return &file_feed_proto_enumTypes[1]
+	return &file_feed_proto_enumTypes[0]
 }
 
 func (x DirectoryOperation_Kind) Number() protoreflect.EnumNumber {
@@ -130,7 +74,7 @@ func (x DirectoryOperation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DirectoryOperation_Kind.Descriptor instead.
 func (DirectoryOperation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{14, 0}
+	return file_feed_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Report_Kind int32
@@ -208,11 +152,11 @@ func (x Report_Kind) String() string {
 }
 
 func (Report_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_feed_proto_enumTypes[2].Descriptor()
+	return file_feed_proto_enumTypes[1].Descriptor()
 }
 
 func (Report_Kind) Type() protoreflect.EnumType {
-	return &file_feed_proto_enumTypes[2]
+	return &file_feed_proto_enumTypes[1]
 }
 
 func (x Report_Kind) Number() protoreflect.EnumNumber {
@@ -221,7 +165,7 @@ func (x Report_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Report_Kind.Descriptor instead.
 func (Report_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{15, 0}
+	return file_feed_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Batch is the object feed/<sequence>.
@@ -420,7 +364,6 @@ type Record struct {
 	//	*Record_Collection
 	//	*Record_CollectedTombstone
 	//	*Record_Presence
-	//	*Record_BatchProgress
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -580,15 +523,6 @@ func (x *Record) GetPresence() []byte {
 	return nil
 }
 
-func (x *Record) GetBatchProgress() *BatchProgress {
-	if x != nil {
-		if x, ok := x.Kind.(*Record_BatchProgress); ok {
-			return x.BatchProgress
-		}
-	}
-	return nil
-}
-
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -649,11 +583,6 @@ type Record_Presence struct {
 	Presence []byte `protobuf:"bytes,110,opt,name=presence,proto3,oneof"`
 }
 
-type Record_BatchProgress struct {
-	// From format version 6.
-	BatchProgress *BatchProgress `protobuf:"bytes,300,opt,name=batch_progress,json=batchProgress,proto3,oneof"`
-}
-
 func (*Record_Intent) isRecord_Kind() {}
 
 func (*Record_Outcome) isRecord_Kind() {}
@@ -679,8 +608,6 @@ func (*Record_Collection) isRecord_Kind() {}
 func (*Record_CollectedTombstone) isRecord_Kind() {}
 
 func (*Record_Presence) isRecord_Kind() {}
-
-func (*Record_BatchProgress) isRecord_Kind() {}
 
 // ImportedObject says which version of a plain key was imported last, and to which name. There is
 // none while an entry of generation 0 at the key's own name says the same.
@@ -793,10 +720,8 @@ type Intent struct {
 	DeferredOutcome *Entry `protobuf:"bytes,50,opt,name=deferred_outcome,json=deferredOutcome,proto3" json:"deferred_outcome,omitempty"`
 	// Set by the apply function: the folded names in the same directory whose outcomes wait for this put.
 	SuccessorNames []string `protobuf:"bytes,51,rep,name=successor_names,json=successorNames,proto3" json:"successor_names,omitempty"`
-	// From format version 6: the intent announces these puts. directory_id is then the batch's ID, and name is "/".
-	Batch         *PutBatch `protobuf:"bytes,300,opt,name=batch,proto3" json:"batch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
@@ -871,356 +796,6 @@ func (x *Intent) GetSuccessorNames() []string {
 	return nil
 }
 
-func (x *Intent) GetBatch() *PutBatch {
-	if x != nil {
-		return x.Batch
-	}
-	return nil
-}
-
-// PutBatch is a set of conditional puts of distinct names whose outcomes apply together.
-type PutBatch struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the order of their first saves.
-	Members []*BatchMember `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
-	// The feed position of its gateway before it built the puts.
-	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PutBatch) Reset() {
-	*x = PutBatch{}
-	mi := &file_feed_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PutBatch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PutBatch) ProtoMessage() {}
-
-func (x *PutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PutBatch.ProtoReflect.Descriptor instead.
-func (*PutBatch) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *PutBatch) GetMembers() []*BatchMember {
-	if x != nil {
-		return x.Members
-	}
-	return nil
-}
-
-func (x *PutBatch) GetPosition() uint64 {
-	if x != nil {
-		return x.Position
-	}
-	return 0
-}
-
-// BatchMember is one put of a PutBatch.
-type BatchMember struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Intent *Intent                `protobuf:"bytes,1,opt,name=intent,proto3" json:"intent,omitempty"`
-	// That of the head of its entry object.
-	SaveId uint64 `protobuf:"fixed64,2,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
-	// The last Change that it stores, in the journal of the batch's gateway.
-	ChangeId uint64 `protobuf:"varint,3,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
-	// Members with one number are connected by renames, or are a database and its journal. They never apply apart.
-	Component uint32 `protobuf:"varint,4,opt,name=component,proto3" json:"component,omitempty"`
-	// The put stores a save.
-	HasSave bool `protobuf:"varint,5,opt,name=has_save,json=hasSave,proto3" json:"has_save,omitempty"`
-	// The put has a delete or a rename, which must not apply before the saves of this many first members.
-	AwaitedCount uint32 `protobuf:"varint,6,opt,name=awaited_count,json=awaitedCount,proto3" json:"awaited_count,omitempty"`
-	// Set by the apply function.
-	State         BatchMember_State `protobuf:"varint,7,opt,name=state,proto3,enum=sitefs.record.BatchMember_State" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BatchMember) Reset() {
-	*x = BatchMember{}
-	mi := &file_feed_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BatchMember) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BatchMember) ProtoMessage() {}
-
-func (x *BatchMember) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BatchMember.ProtoReflect.Descriptor instead.
-func (*BatchMember) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *BatchMember) GetIntent() *Intent {
-	if x != nil {
-		return x.Intent
-	}
-	return nil
-}
-
-func (x *BatchMember) GetSaveId() uint64 {
-	if x != nil {
-		return x.SaveId
-	}
-	return 0
-}
-
-func (x *BatchMember) GetChangeId() uint64 {
-	if x != nil {
-		return x.ChangeId
-	}
-	return 0
-}
-
-func (x *BatchMember) GetComponent() uint32 {
-	if x != nil {
-		return x.Component
-	}
-	return 0
-}
-
-func (x *BatchMember) GetHasSave() bool {
-	if x != nil {
-		return x.HasSave
-	}
-	return false
-}
-
-func (x *BatchMember) GetAwaitedCount() uint32 {
-	if x != nil {
-		return x.AwaitedCount
-	}
-	return 0
-}
-
-func (x *BatchMember) GetState() BatchMember_State {
-	if x != nil {
-		return x.State
-	}
-	return BatchMember_STATE_OPEN
-}
-
-// BatchObject is the object put-batches/<ID>. One without a batch cancels its ID.
-type BatchObject struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Batch *PutBatch              `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	// One for each member.
-	Puts          []*BatchPut `protobuf:"bytes,2,rep,name=puts,proto3" json:"puts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BatchObject) Reset() {
-	*x = BatchObject{}
-	mi := &file_feed_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BatchObject) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BatchObject) ProtoMessage() {}
-
-func (x *BatchObject) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BatchObject.ProtoReflect.Descriptor instead.
-func (*BatchObject) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *BatchObject) GetBatch() *PutBatch {
-	if x != nil {
-		return x.Batch
-	}
-	return nil
-}
-
-func (x *BatchObject) GetPuts() []*BatchPut {
-	if x != nil {
-		return x.Puts
-	}
-	return nil
-}
-
-// BatchPut is the entry object of a BatchMember.
-type BatchPut struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Object []byte                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
-	// Stored contents whose manifests and inline chunks are to be copied into object.
-	CopiedContents []*Content `protobuf:"bytes,2,rep,name=copied_contents,json=copiedContents,proto3" json:"copied_contents,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *BatchPut) Reset() {
-	*x = BatchPut{}
-	mi := &file_feed_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BatchPut) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BatchPut) ProtoMessage() {}
-
-func (x *BatchPut) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BatchPut.ProtoReflect.Descriptor instead.
-func (*BatchPut) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *BatchPut) GetObject() []byte {
-	if x != nil {
-		return x.Object
-	}
-	return nil
-}
-
-func (x *BatchPut) GetCopiedContents() []*Content {
-	if x != nil {
-		return x.CopiedContents
-	}
-	return nil
-}
-
-// BatchProgress advances an open PutBatch.
-type BatchProgress struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	BatchId uint64                 `protobuf:"fixed64,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
-	// The current objects of some members' keys, each later than its member's base.
-	Heads []*Entry `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty"`
-	// The lost members whose races have been resolved.
-	ResolvedIndexes []uint32 `protobuf:"varint,3,rep,packed,name=resolved_indexes,json=resolvedIndexes,proto3" json:"resolved_indexes,omitempty"`
-	// The held members that need not wait for an unfinished one apply now.
-	IsOverdue bool `protobuf:"varint,4,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
-	// The batch's key cancels it, so none of its puts will be made.
-	IsCanceled    bool `protobuf:"varint,5,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BatchProgress) Reset() {
-	*x = BatchProgress{}
-	mi := &file_feed_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BatchProgress) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BatchProgress) ProtoMessage() {}
-
-func (x *BatchProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BatchProgress.ProtoReflect.Descriptor instead.
-func (*BatchProgress) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *BatchProgress) GetBatchId() uint64 {
-	if x != nil {
-		return x.BatchId
-	}
-	return 0
-}
-
-func (x *BatchProgress) GetHeads() []*Entry {
-	if x != nil {
-		return x.Heads
-	}
-	return nil
-}
-
-func (x *BatchProgress) GetResolvedIndexes() []uint32 {
-	if x != nil {
-		return x.ResolvedIndexes
-	}
-	return nil
-}
-
-func (x *BatchProgress) GetIsOverdue() bool {
-	if x != nil {
-		return x.IsOverdue
-	}
-	return false
-}
-
-func (x *BatchProgress) GetIsCanceled() bool {
-	if x != nil {
-		return x.IsCanceled
-	}
-	return false
-}
-
 // MetadataChange changes a live file without a put. Attributes and security merge by stamp. Times
 // and the spelling of name apply only if save_id is still the head's.
 type MetadataChange struct {
@@ -1251,7 +826,7 @@ type MetadataChange struct {
 
 func (x *MetadataChange) Reset() {
 	*x = MetadataChange{}
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +838,7 @@ func (x *MetadataChange) String() string {
 func (*MetadataChange) ProtoMessage() {}
 
 func (x *MetadataChange) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +851,7 @@ func (x *MetadataChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataChange.ProtoReflect.Descriptor instead.
 func (*MetadataChange) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{10}
+	return file_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MetadataChange) GetDirectoryId() uint64 {
@@ -1393,7 +968,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +980,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +993,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{11}
+	return file_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Directory) GetId() uint64 {
@@ -1535,7 +1110,7 @@ type FormerLocation struct {
 
 func (x *FormerLocation) Reset() {
 	*x = FormerLocation{}
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1122,7 @@ func (x *FormerLocation) String() string {
 func (*FormerLocation) ProtoMessage() {}
 
 func (x *FormerLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1135,7 @@ func (x *FormerLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerLocation.ProtoReflect.Descriptor instead.
 func (*FormerLocation) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{12}
+	return file_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FormerLocation) GetDirectoryId() uint64 {
@@ -1620,7 +1195,7 @@ type InlineStream struct {
 
 func (x *InlineStream) Reset() {
 	*x = InlineStream{}
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1207,7 @@ func (x *InlineStream) String() string {
 func (*InlineStream) ProtoMessage() {}
 
 func (x *InlineStream) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1220,7 @@ func (x *InlineStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InlineStream.ProtoReflect.Descriptor instead.
 func (*InlineStream) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{13}
+	return file_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InlineStream) GetName() string {
@@ -1711,7 +1286,7 @@ type DirectoryOperation struct {
 
 func (x *DirectoryOperation) Reset() {
 	*x = DirectoryOperation{}
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1298,7 @@ func (x *DirectoryOperation) String() string {
 func (*DirectoryOperation) ProtoMessage() {}
 
 func (x *DirectoryOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1311,7 @@ func (x *DirectoryOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryOperation.ProtoReflect.Descriptor instead.
 func (*DirectoryOperation) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{14}
+	return file_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DirectoryOperation) GetKind() DirectoryOperation_Kind {
@@ -1880,7 +1455,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1467,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1480,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{15}
+	return file_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetId() uint64 {
@@ -2033,7 +1608,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +1620,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +1633,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{16}
+	return file_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SiteStatus) GetSite() string {
@@ -2172,7 +1747,7 @@ type UnstoredChange struct {
 
 func (x *UnstoredChange) Reset() {
 	*x = UnstoredChange{}
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +1759,7 @@ func (x *UnstoredChange) String() string {
 func (*UnstoredChange) ProtoMessage() {}
 
 func (x *UnstoredChange) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +1772,7 @@ func (x *UnstoredChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnstoredChange.ProtoReflect.Descriptor instead.
 func (*UnstoredChange) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{17}
+	return file_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UnstoredChange) GetPath() string {
@@ -2284,7 +1859,7 @@ type SiteDetails struct {
 
 func (x *SiteDetails) Reset() {
 	*x = SiteDetails{}
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +1871,7 @@ func (x *SiteDetails) String() string {
 func (*SiteDetails) ProtoMessage() {}
 
 func (x *SiteDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +1884,7 @@ func (x *SiteDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteDetails.ProtoReflect.Descriptor instead.
 func (*SiteDetails) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{18}
+	return file_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SiteDetails) GetRelease() string {
@@ -2423,7 +1998,7 @@ type ClockError struct {
 
 func (x *ClockError) Reset() {
 	*x = ClockError{}
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2010,7 @@ func (x *ClockError) String() string {
 func (*ClockError) ProtoMessage() {}
 
 func (x *ClockError) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2023,7 @@ func (x *ClockError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockError.ProtoReflect.Descriptor instead.
 func (*ClockError) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{19}
+	return file_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClockError) GetStartTime() int64 {
@@ -2493,7 +2068,7 @@ const file_feed_proto_rawDesc = "" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12/\n" +
-	"\arecords\x18\x04 \x03(\v2\x15.sitefs.record.RecordR\arecords\"\xd4\x06\n" +
+	"\arecords\x18\x04 \x03(\v2\x15.sitefs.record.RecordR\arecords\"\x8c\x06\n" +
 	"\x06Record\x12/\n" +
 	"\x06intent\x18\x01 \x01(\v2\x15.sitefs.record.IntentH\x00R\x06intent\x120\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x14.sitefs.record.EntryH\x00R\aoutcome\x12H\n" +
@@ -2510,8 +2085,7 @@ const file_feed_proto_rawDesc = "" +
 	"collection\x18\x1e \x01(\v2\x19.sitefs.record.CollectionH\x00R\n" +
 	"collection\x12T\n" +
 	"\x13collected_tombstone\x18\x1f \x01(\v2!.sitefs.record.CollectedTombstoneH\x00R\x12collectedTombstone\x12\x1c\n" +
-	"\bpresence\x18n \x01(\fH\x00R\bpresence\x12F\n" +
-	"\x0ebatch_progress\x18\xac\x02 \x01(\v2\x1c.sitefs.record.BatchProgressH\x00R\rbatchProgressB\x06\n" +
+	"\bpresence\x18n \x01(\fH\x00R\bpresenceB\x06\n" +
 	"\x04kind\"\xd9\x01\n" +
 	"\x0eImportedObject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
@@ -2522,49 +2096,14 @@ const file_feed_proto_rawDesc = "" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x1b\n" +
 	"\tetag_hash\x18( \x01(\aR\betagHash\x12\x1d\n" +
 	"\n" +
-	"lineage_id\x18Z \x01(\x06R\tlineageId\"\xa7\x02\n" +
+	"lineage_id\x18Z \x01(\x06R\tlineageId\"\xf7\x01\n" +
 	"\x06Intent\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
 	"\rexpected_etag\x18\x03 \x01(\tR\fexpectedEtag\x12'\n" +
 	"\x0fbase_generation\x18\x04 \x01(\x04R\x0ebaseGeneration\x12?\n" +
 	"\x10deferred_outcome\x182 \x01(\v2\x14.sitefs.record.EntryR\x0fdeferredOutcome\x12'\n" +
-	"\x0fsuccessor_names\x183 \x03(\tR\x0esuccessorNames\x12.\n" +
-	"\x05batch\x18\xac\x02 \x01(\v2\x17.sitefs.record.PutBatchR\x05batch\"\\\n" +
-	"\bPutBatch\x124\n" +
-	"\amembers\x18\x01 \x03(\v2\x1a.sitefs.record.BatchMemberR\amembers\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xd1\x02\n" +
-	"\vBatchMember\x12-\n" +
-	"\x06intent\x18\x01 \x01(\v2\x15.sitefs.record.IntentR\x06intent\x12\x17\n" +
-	"\asave_id\x18\x02 \x01(\x06R\x06saveId\x12\x1b\n" +
-	"\tchange_id\x18\x03 \x01(\x04R\bchangeId\x12\x1c\n" +
-	"\tcomponent\x18\x04 \x01(\rR\tcomponent\x12\x19\n" +
-	"\bhas_save\x18\x05 \x01(\bR\ahasSave\x12#\n" +
-	"\rawaited_count\x18\x06 \x01(\rR\fawaitedCount\x126\n" +
-	"\x05state\x18\a \x01(\x0e2 .sitefs.record.BatchMember.StateR\x05state\"G\n" +
-	"\x05State\x12\x0e\n" +
-	"\n" +
-	"STATE_OPEN\x10\x00\x12\x0e\n" +
-	"\n" +
-	"STATE_HELD\x10\x01\x12\x0e\n" +
-	"\n" +
-	"STATE_LOST\x10\x02\x12\x0e\n" +
-	"\n" +
-	"STATE_DONE\x10\x03\"i\n" +
-	"\vBatchObject\x12-\n" +
-	"\x05batch\x18\x01 \x01(\v2\x17.sitefs.record.PutBatchR\x05batch\x12+\n" +
-	"\x04puts\x18\x02 \x03(\v2\x17.sitefs.record.BatchPutR\x04puts\"c\n" +
-	"\bBatchPut\x12\x16\n" +
-	"\x06object\x18\x01 \x01(\fR\x06object\x12?\n" +
-	"\x0fcopied_contents\x18\x02 \x03(\v2\x16.sitefs.record.ContentR\x0ecopiedContents\"\xc1\x01\n" +
-	"\rBatchProgress\x12\x19\n" +
-	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12*\n" +
-	"\x05heads\x18\x02 \x03(\v2\x14.sitefs.record.EntryR\x05heads\x12)\n" +
-	"\x10resolved_indexes\x18\x03 \x03(\rR\x0fresolvedIndexes\x12\x1d\n" +
-	"\n" +
-	"is_overdue\x18\x04 \x01(\bR\tisOverdue\x12\x1f\n" +
-	"\vis_canceled\x18\x05 \x01(\bR\n" +
-	"isCanceled\"\xeb\x03\n" +
+	"\x0fsuccessor_names\x183 \x03(\tR\x0esuccessorNames\"\xeb\x03\n" +
 	"\x0eMetadataChange\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -2734,82 +2273,67 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_feed_proto_goTypes = []any{
-	(BatchMember_State)(0),       // 0: sitefs.record.BatchMember.State
-	(DirectoryOperation_Kind)(0), // 1: sitefs.record.DirectoryOperation.Kind
-	(Report_Kind)(0),             // 2: sitefs.record.Report.Kind
-	(*Batch)(nil),                // 3: sitefs.record.Batch
-	(*Submission)(nil),           // 4: sitefs.record.Submission
-	(*Record)(nil),               // 5: sitefs.record.Record
-	(*ImportedObject)(nil),       // 6: sitefs.record.ImportedObject
-	(*Intent)(nil),               // 7: sitefs.record.Intent
-	(*PutBatch)(nil),             // 8: sitefs.record.PutBatch
-	(*BatchMember)(nil),          // 9: sitefs.record.BatchMember
-	(*BatchObject)(nil),          // 10: sitefs.record.BatchObject
-	(*BatchPut)(nil),             // 11: sitefs.record.BatchPut
-	(*BatchProgress)(nil),        // 12: sitefs.record.BatchProgress
-	(*MetadataChange)(nil),       // 13: sitefs.record.MetadataChange
-	(*Directory)(nil),            // 14: sitefs.record.Directory
-	(*FormerLocation)(nil),       // 15: sitefs.record.FormerLocation
-	(*InlineStream)(nil),         // 16: sitefs.record.InlineStream
-	(*DirectoryOperation)(nil),   // 17: sitefs.record.DirectoryOperation
-	(*Report)(nil),               // 18: sitefs.record.Report
-	(*SiteStatus)(nil),           // 19: sitefs.record.SiteStatus
-	(*UnstoredChange)(nil),       // 20: sitefs.record.UnstoredChange
-	(*SiteDetails)(nil),          // 21: sitefs.record.SiteDetails
-	(*ClockError)(nil),           // 22: sitefs.record.ClockError
-	(*Entry)(nil),                // 23: sitefs.record.Entry
-	(*Collection)(nil),           // 24: sitefs.record.Collection
-	(*CollectedTombstone)(nil),   // 25: sitefs.record.CollectedTombstone
-	(*Content)(nil),              // 26: sitefs.record.Content
-	(*Metadata)(nil),             // 27: sitefs.record.Metadata
-	(*FileName)(nil),             // 28: sitefs.record.FileName
-	(*Version)(nil),              // 29: sitefs.record.Version
+	(DirectoryOperation_Kind)(0), // 0: sitefs.record.DirectoryOperation.Kind
+	(Report_Kind)(0),             // 1: sitefs.record.Report.Kind
+	(*Batch)(nil),                // 2: sitefs.record.Batch
+	(*Submission)(nil),           // 3: sitefs.record.Submission
+	(*Record)(nil),               // 4: sitefs.record.Record
+	(*ImportedObject)(nil),       // 5: sitefs.record.ImportedObject
+	(*Intent)(nil),               // 6: sitefs.record.Intent
+	(*MetadataChange)(nil),       // 7: sitefs.record.MetadataChange
+	(*Directory)(nil),            // 8: sitefs.record.Directory
+	(*FormerLocation)(nil),       // 9: sitefs.record.FormerLocation
+	(*InlineStream)(nil),         // 10: sitefs.record.InlineStream
+	(*DirectoryOperation)(nil),   // 11: sitefs.record.DirectoryOperation
+	(*Report)(nil),               // 12: sitefs.record.Report
+	(*SiteStatus)(nil),           // 13: sitefs.record.SiteStatus
+	(*UnstoredChange)(nil),       // 14: sitefs.record.UnstoredChange
+	(*SiteDetails)(nil),          // 15: sitefs.record.SiteDetails
+	(*ClockError)(nil),           // 16: sitefs.record.ClockError
+	(*Entry)(nil),                // 17: sitefs.record.Entry
+	(*Collection)(nil),           // 18: sitefs.record.Collection
+	(*CollectedTombstone)(nil),   // 19: sitefs.record.CollectedTombstone
+	(*Metadata)(nil),             // 20: sitefs.record.Metadata
+	(*FileName)(nil),             // 21: sitefs.record.FileName
+	(*Version)(nil),              // 22: sitefs.record.Version
+	(*Content)(nil),              // 23: sitefs.record.Content
 }
 var file_feed_proto_depIdxs = []int32{
-	4,  // 0: sitefs.record.Batch.submissions:type_name -> sitefs.record.Submission
-	5,  // 1: sitefs.record.Submission.records:type_name -> sitefs.record.Record
-	7,  // 2: sitefs.record.Record.intent:type_name -> sitefs.record.Intent
-	23, // 3: sitefs.record.Record.outcome:type_name -> sitefs.record.Entry
-	13, // 4: sitefs.record.Record.metadata_change:type_name -> sitefs.record.MetadataChange
-	17, // 5: sitefs.record.Record.directory_operation:type_name -> sitefs.record.DirectoryOperation
-	18, // 6: sitefs.record.Record.report:type_name -> sitefs.record.Report
-	19, // 7: sitefs.record.Record.site_status:type_name -> sitefs.record.SiteStatus
-	23, // 8: sitefs.record.Record.adoption:type_name -> sitefs.record.Entry
-	6,  // 9: sitefs.record.Record.imported_object:type_name -> sitefs.record.ImportedObject
-	24, // 10: sitefs.record.Record.collection:type_name -> sitefs.record.Collection
-	25, // 11: sitefs.record.Record.collected_tombstone:type_name -> sitefs.record.CollectedTombstone
-	12, // 12: sitefs.record.Record.batch_progress:type_name -> sitefs.record.BatchProgress
-	23, // 13: sitefs.record.Intent.deferred_outcome:type_name -> sitefs.record.Entry
-	8,  // 14: sitefs.record.Intent.batch:type_name -> sitefs.record.PutBatch
-	9,  // 15: sitefs.record.PutBatch.members:type_name -> sitefs.record.BatchMember
-	7,  // 16: sitefs.record.BatchMember.intent:type_name -> sitefs.record.Intent
-	0,  // 17: sitefs.record.BatchMember.state:type_name -> sitefs.record.BatchMember.State
-	8,  // 18: sitefs.record.BatchObject.batch:type_name -> sitefs.record.PutBatch
-	11, // 19: sitefs.record.BatchObject.puts:type_name -> sitefs.record.BatchPut
-	26, // 20: sitefs.record.BatchPut.copied_contents:type_name -> sitefs.record.Content
-	23, // 21: sitefs.record.BatchProgress.heads:type_name -> sitefs.record.Entry
-	27, // 22: sitefs.record.MetadataChange.metadata:type_name -> sitefs.record.Metadata
-	28, // 23: sitefs.record.MetadataChange.previous_names:type_name -> sitefs.record.FileName
-	28, // 24: sitefs.record.MetadataChange.document_names:type_name -> sitefs.record.FileName
-	27, // 25: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
-	16, // 26: sitefs.record.Directory.streams:type_name -> sitefs.record.InlineStream
-	1,  // 27: sitefs.record.DirectoryOperation.kind:type_name -> sitefs.record.DirectoryOperation.Kind
-	27, // 28: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
-	16, // 29: sitefs.record.DirectoryOperation.streams:type_name -> sitefs.record.InlineStream
-	2,  // 30: sitefs.record.Report.kind:type_name -> sitefs.record.Report.Kind
-	29, // 31: sitefs.record.Report.version:type_name -> sitefs.record.Version
-	26, // 32: sitefs.record.Report.damaged_content:type_name -> sitefs.record.Content
-	21, // 33: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
-	20, // 34: sitefs.record.SiteStatus.unstored_files:type_name -> sitefs.record.UnstoredChange
-	22, // 35: sitefs.record.SiteStatus.clock_errors:type_name -> sitefs.record.ClockError
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	3,  // 0: sitefs.record.Batch.submissions:type_name -> sitefs.record.Submission
+	4,  // 1: sitefs.record.Submission.records:type_name -> sitefs.record.Record
+	6,  // 2: sitefs.record.Record.intent:type_name -> sitefs.record.Intent
+	17, // 3: sitefs.record.Record.outcome:type_name -> sitefs.record.Entry
+	7,  // 4: sitefs.record.Record.metadata_change:type_name -> sitefs.record.MetadataChange
+	11, // 5: sitefs.record.Record.directory_operation:type_name -> sitefs.record.DirectoryOperation
+	12, // 6: sitefs.record.Record.report:type_name -> sitefs.record.Report
+	13, // 7: sitefs.record.Record.site_status:type_name -> sitefs.record.SiteStatus
+	17, // 8: sitefs.record.Record.adoption:type_name -> sitefs.record.Entry
+	5,  // 9: sitefs.record.Record.imported_object:type_name -> sitefs.record.ImportedObject
+	18, // 10: sitefs.record.Record.collection:type_name -> sitefs.record.Collection
+	19, // 11: sitefs.record.Record.collected_tombstone:type_name -> sitefs.record.CollectedTombstone
+	17, // 12: sitefs.record.Intent.deferred_outcome:type_name -> sitefs.record.Entry
+	20, // 13: sitefs.record.MetadataChange.metadata:type_name -> sitefs.record.Metadata
+	21, // 14: sitefs.record.MetadataChange.previous_names:type_name -> sitefs.record.FileName
+	21, // 15: sitefs.record.MetadataChange.document_names:type_name -> sitefs.record.FileName
+	20, // 16: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
+	10, // 17: sitefs.record.Directory.streams:type_name -> sitefs.record.InlineStream
+	0,  // 18: sitefs.record.DirectoryOperation.kind:type_name -> sitefs.record.DirectoryOperation.Kind
+	20, // 19: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
+	10, // 20: sitefs.record.DirectoryOperation.streams:type_name -> sitefs.record.InlineStream
+	1,  // 21: sitefs.record.Report.kind:type_name -> sitefs.record.Report.Kind
+	22, // 22: sitefs.record.Report.version:type_name -> sitefs.record.Version
+	23, // 23: sitefs.record.Report.damaged_content:type_name -> sitefs.record.Content
+	15, // 24: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
+	14, // 25: sitefs.record.SiteStatus.unstored_files:type_name -> sitefs.record.UnstoredChange
+	16, // 26: sitefs.record.SiteStatus.clock_errors:type_name -> sitefs.record.ClockError
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -2833,15 +2357,14 @@ func file_feed_proto_init() {
 		(*Record_Collection)(nil),
 		(*Record_CollectedTombstone)(nil),
 		(*Record_Presence)(nil),
-		(*Record_BatchProgress)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   20,
+			NumEnums:      2,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

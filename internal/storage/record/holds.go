@@ -12,7 +12,6 @@ const (
 	DraftPrefix           = "drafts/"
 	PackPrefix            = "packs/"
 	AcknowledgementPrefix = "gateways/"
-	PutBatchPrefix        = "put-batches/"
 	PairPrefix            = "pairs/"
 )
 

@@ -8,7 +8,6 @@ import (
 
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/loads"
-	"sitefs/internal/replication/putbatch"
 	"sitefs/internal/replication/references"
 	"sitefs/internal/storage/backuphold"
 	"sitefs/internal/storage/index"
@@ -22,8 +21,6 @@ const (
 	// A probe is used for seconds. An alert's claim keeps a webhook from being sent twice.
 	minProbeAge = 24 * time.Hour
 	minAlertAge = 30 * 24 * time.Hour
-	// The key of a closed batch still keeps a paused process from storing a canceled one.
-	minPutBatchAge = 24 * time.Hour
 	// A load record is renewed once a day.
 	minLoadBatchAge = loads.Lifetime + 24*time.Hour
 )
@@ -44,12 +41,6 @@ func (c *Collector) cleanUp(ctx context.Context) error {
 	}
 	errs = append(errs, c.deleteObjects(ctx, probePrefix, selectOlder(minProbeAge)), c.deleteObjects(ctx, alertPrefix, selectOlder(minAlertAge)))
 	errs = append(errs, c.deleteObjects(ctx, loads.Prefix, selectOlder(minLoadBatchAge)), c.deleteObjects(ctx, references.Prefix, selectOlder(references.Lifetime)))
-	errs = append(errs, c.deleteObjects(ctx, record.PutBatchPrefix, func(versions []objectstore.ObjectInfo) []objectstore.ObjectInfo {
-		if c.config.Feed.GetOpenBatch(putbatch.ParseID(versions[0].Key)) != nil {
-			return nil
-		}
-		return selectOlder(minPutBatchAge)(versions)
-	}))
 	if !c.config.IsDryRun {
 		errs = append(errs, c.deleteSnapshots(ctx), c.deleteTrimmedFeed(ctx))
 	}

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"sitefs/internal/replication/putbatch"
 	"sitefs/internal/storage/backuphold"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
@@ -24,9 +23,6 @@ var randomKeyPattern = regexp.MustCompile(`^(packs|probes|alerts|backup-holds)/[
 func (c *Collector) isOwnObject(ctx context.Context, version objectstore.ObjectInfo) (bool, error) {
 	if strings.HasPrefix(version.Key, probePrefix) || strings.HasPrefix(version.Key, alertPrefix) || strings.HasPrefix(version.Key, backuphold.Prefix) {
 		return randomKeyPattern.MatchString(version.Key), nil
-	}
-	if strings.HasPrefix(version.Key, record.PutBatchPrefix) {
-		return putbatch.ParseID(version.Key) != 0, nil
 	}
 	if version.Size > maxBookkeepingBytes {
 		return false, nil

@@ -71,7 +71,7 @@ func (v *Volume) Close() error { return v.Index.Close() }
 
 // IsDamage reports whether err means that something in the bucket is missing or wrong.
 func IsDamage(err error) bool {
-	return slices.ContainsFunc([]error{record.ErrCorrupt, objectstore.ErrNotFound, objectstore.ErrInvalidRange, objectstore.ErrArchived, bucketcopy.ErrObjectDenied, feed.ErrBrokenChain, feed.ErrTrimmed, errIncompleteBatch},
+	return slices.ContainsFunc([]error{record.ErrCorrupt, objectstore.ErrNotFound, objectstore.ErrInvalidRange, objectstore.ErrArchived, bucketcopy.ErrObjectDenied, feed.ErrBrokenChain, feed.ErrTrimmed},
 		func(class error) bool { return errors.Is(err, class) })
 }
 
@@ -95,21 +95,12 @@ func (v *Volume) ApplyUnpublishedSaves(ctx context.Context) error {
 	if err != nil || len(intents) == 0 {
 		return err
 	}
-	var puts []announcedPut
-	for _, intent := range intents {
-		if intent.Batch == nil {
-			puts = append(puts, announcedPut{key: namespace.NewKey(intent.DirectoryId, intent.Name)})
-		}
-		for _, member := range intent.GetBatch().GetMembers() {
-			puts = append(puts, announcedPut{key: namespace.GetMemberKey(member), batchID: intent.DirectoryId})
-		}
-	}
-	heads, damages := make([]*record.Entry, len(puts)), make([]error, len(puts))
-	err = platform.ForEach(ctx, platform.System{}, len(puts), intentConcurrency, func(ctx context.Context, index int) error {
-		head, err := history.ReadEntry(ctx, v.Store, puts[index].key.ObjectKey(), "")
+	outcomes, damages := make([]*record.Record, len(intents)), make([]error, len(intents))
+	err = platform.ForEach(ctx, platform.System{}, len(intents), intentConcurrency, func(ctx context.Context, index int) error {
+		head, err := history.ReadEntry(ctx, v.Store, namespace.NewKey(intents[index].DirectoryId, intents[index].Name).ObjectKey(), "")
 		switch {
 		case err == nil:
-			heads[index] = namespace.NewEntry(head.Header, head.ETag, head.VersionID)
+			outcomes[index] = &record.Record{Kind: &record.Record_Outcome{Outcome: namespace.NewEntry(head.Header, head.ETag, head.VersionID)}}
 		case errors.Is(err, record.ErrCorrupt):
 			damages[index] = err
 		case !errors.Is(err, objectstore.ErrNotFound):
@@ -118,45 +109,13 @@ func (v *Volume) ApplyUnpublishedSaves(ctx context.Context) error {
 		return nil
 	})
 	if err == nil {
-		batch := &record.Batch{Sequence: v.Index.Position() + 1, Submissions: []*record.Submission{{Records: newOutcomeRecords(puts, heads)}}}
+		batch := &record.Batch{Sequence: v.Index.Position() + 1, Submissions: []*record.Submission{{Records: outcomes}}}
 		err = index.Follower{Index: v.Index}.ApplyBatches(ctx, []*record.Batch{batch}, nil)
 	}
 	if err != nil {
 		return err
 	}
-	for index, put := range puts {
-		if put.batchID != 0 && v.Index.GetDeferredOutcome(put.key).GetVersion().GetBatchId() == put.batchID {
-			damages[index] = fmt.Errorf("%w: %q waits for batch %016x, which a running gateway completes", errIncompleteBatch, put.key.Name, put.batchID)
-			break
-		}
-	}
 	return errors.Join(damages...)
-}
-
-var errIncompleteBatch = errors.New("only some puts of a batch are stored")
-
-// announcedPut is a put with an open intent. batchID is 0 for a single one.
-type announcedPut struct {
-	key     namespace.Key
-	batchID uint64
-}
-
-// newOutcomeRecords returns the records that publish heads, which parallels puts and has nil for an unreadable one.
-func newOutcomeRecords(puts []announcedPut, heads []*record.Entry) (records []*record.Record) {
-	var progress *record.BatchProgress
-	for index, put := range puts {
-		switch {
-		case heads[index] == nil:
-		case put.batchID == 0:
-			records = append(records, &record.Record{Kind: &record.Record_Outcome{Outcome: heads[index]}})
-		case put.batchID == progress.GetBatchId():
-			progress.Heads = append(progress.Heads, heads[index])
-		default:
-			progress = &record.BatchProgress{BatchId: put.batchID, Heads: []*record.Entry{heads[index]}, IsOverdue: true}
-			records = append(records, &record.Record{Kind: &record.Record_BatchProgress{BatchProgress: progress}})
-		}
-	}
-	return records
 }
 
 // Node is a live file or directory.

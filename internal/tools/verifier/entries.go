@@ -323,9 +323,6 @@ func (v *Verifier) confirmSuspects(ctx context.Context) error {
 	hasIntent := map[namespace.Key]bool{}
 	for _, intent := range intents {
 		hasIntent[namespace.NewKey(intent.DirectoryId, intent.Name)] = true
-		for _, member := range intent.GetBatch().GetMembers() {
-			hasIntent[namespace.GetMemberKey(member)] = true
-		}
 	}
 	scanErr := v.config.KV.Scan([]byte(tableSuspects), kv.PrefixEnd([]byte(tableSuspects)), func(_, value []byte) bool {
 		var found suspect

@@ -427,8 +427,6 @@ type Response struct {
 	IsStoreSlow bool `protobuf:"varint,10,opt,name=is_store_slow,json=isStoreSlow,proto3" json:"is_store_slow,omitempty"`
 	// The sequencer knows Put.repeated_nonce and Put.delta_base.
 	AcceptsReferences bool `protobuf:"varint,30,opt,name=accepts_references,json=acceptsReferences,proto3" json:"accepts_references,omitempty"`
-	// The sequencer knows Commit.batch_object.
-	AcceptsBatches bool `protobuf:"varint,300,opt,name=accepts_batches,json=acceptsBatches,proto3" json:"accepts_batches,omitempty"`
 	// The results of puts that have succeeded, and that the feed may lack so far. The sequence of each is the position
 	// that a site must have applied to show it. Each follows those of its predecessors.
 	EarlyOutcomes []*record.Entry `protobuf:"bytes,11,rep,name=early_outcomes,json=earlyOutcomes,proto3" json:"early_outcomes,omitempty"`
@@ -515,13 +513,6 @@ func (x *Response) GetAcceptsReferences() bool {
 	return false
 }
 
-func (x *Response) GetAcceptsBatches() bool {
-	if x != nil {
-		return x.AcceptsBatches
-	}
-	return false
-}
-
 func (x *Response) GetEarlyOutcomes() []*record.Entry {
 	if x != nil {
 		return x.EarlyOutcomes
@@ -539,10 +530,7 @@ type Commit struct {
 	// The last batch that the gateway had applied.
 	Position uint64 `protobuf:"varint,10,opt,name=position,proto3" json:"position,omitempty"`
 	// The puts are part of a backlog.
-	IsBackground bool `protobuf:"varint,3,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
-	// Set instead of puts: an encoded record.BatchObject, and its ID.
-	BatchObject   []byte `protobuf:"bytes,300,opt,name=batch_object,json=batchObject,proto3" json:"batch_object,omitempty"`
-	BatchId       uint64 `protobuf:"fixed64,301,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
+	IsBackground  bool `protobuf:"varint,3,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,20 +591,6 @@ func (x *Commit) GetIsBackground() bool {
 		return x.IsBackground
 	}
 	return false
-}
-
-func (x *Commit) GetBatchObject() []byte {
-	if x != nil {
-		return x.BatchObject
-	}
-	return nil
-}
-
-func (x *Commit) GetBatchId() uint64 {
-	if x != nil {
-		return x.BatchId
-	}
-	return 0
 }
 
 // Put is one conditional put of an entry object.
@@ -841,7 +815,7 @@ const file_protocol_proto_rawDesc = "" +
 	"\tis_stored\x18\x06 \x01(\bR\bisStored\x12)\n" +
 	"\x10target_interests\x18\a \x03(\x06R\x0ftargetInterests\x12 \n" +
 	"\fis_file_used\x18\b \x01(\bR\n" +
-	"isFileUsed\"\xd6\x02\n" +
+	"isFileUsed\"\xac\x02\n" +
 	"\bResponse\x12!\n" +
 	"\fsequencer_id\x18\x01 \x01(\x06R\vsequencerId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +
@@ -851,17 +825,14 @@ const file_protocol_proto_rawDesc = "" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\"\n" +
 	"\ris_store_slow\x18\n" +
 	" \x01(\bR\visStoreSlow\x12-\n" +
-	"\x12accepts_references\x18\x1e \x01(\bR\x11acceptsReferences\x12(\n" +
-	"\x0faccepts_batches\x18\xac\x02 \x01(\bR\x0eacceptsBatches\x12;\n" +
-	"\x0eearly_outcomes\x18\v \x03(\v2\x14.sitefs.record.EntryR\rearlyOutcomes\"\xbf\x01\n" +
+	"\x12accepts_references\x18\x1e \x01(\bR\x11acceptsReferences\x12;\n" +
+	"\x0eearly_outcomes\x18\v \x03(\v2\x14.sitefs.record.EntryR\rearlyOutcomes\"\x7f\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x04puts\x18\x02 \x03(\v2\x10.sitefs.feed.PutR\x04puts\x12\x1a\n" +
 	"\bposition\x18\n" +
 	" \x01(\x04R\bposition\x12#\n" +
-	"\ris_background\x18\x03 \x01(\bR\fisBackground\x12\"\n" +
-	"\fbatch_object\x18\xac\x02 \x01(\fR\vbatchObject\x12\x1a\n" +
-	"\bbatch_id\x18\xad\x02 \x01(\x06R\abatchId\"\xab\x02\n" +
+	"\ris_background\x18\x03 \x01(\bR\fisBackground\"\xab\x02\n" +
 	"\x03Put\x12-\n" +
 	"\x06intent\x18\x01 \x01(\v2\x15.sitefs.record.IntentR\x06intent\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\fR\x06object\x12?\n" +
