@@ -65,6 +65,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Uploads behind contested files](contested-files.md)
 - [Slowing the heaviest writers](back-pressure.md)
 - [A busy directory's backlog](backlog-groups.md)
+- [One commit for a client's batch](batch-commit.md), which is not in the product yet
 - [Save-to-open between offices](save-to-open.md)
 - [A transport for lossy links](transport.md)
 - [Policers and shallow queues](policers.md)
