@@ -98,7 +98,7 @@ func Drain(ctx context.Context, config Config, onDrained func(context.Context, *
 	defer stop()
 	waitUntilDrained := func(ctx context.Context) (err error) {
 		s.Volume.DeletePublishedDrafts(ctx)
-		for err == nil && s.GetBacklog().PendingCount > 0 {
+		for err == nil && (s.GetBacklog().PendingCount > 0 || s.Cache.HasLateCheck()) { // The journal is replaced afterwards.
 			err = platform.Sleep(ctx, config.Runtime, readyCheckInterval)
 		}
 		if err == nil {
