@@ -7,14 +7,14 @@ The timeouts of a pair detect only silence: 3 s for a standby's sync, 10 s for a
 
 ## Design
 
-Only the chosen options were built. The others were rejected by reasoning.
+Only the chosen options were built, at first without the limit of 4 s. The others were rejected by reasoning.
 
 | Question | Chosen | Rejected |
 |---|---|---|
 | What is timed | A write of 4 KiB and its sync, twice a second, on every gateway | The saves' own syncs. They vary with their size, an idle office has none, and a dropped standby could never show its recovery |
 | When a disk is slow | The lower quartile of 5 s is at least 100 ms, and 4 times the peer's median | A limit alone, which would drop a member when both are busy. A ratio alone, which would do so for 4 ms against 1 |
 | Who ends the session | The primary, by closing the link, so the record is replaced as after any lost standby | The standby. If the primary died at that moment, the office would have no member that may serve |
-| A slow primary | The orderly handover | Abandoning the term, as for a full disk. It would save most of the handover's 3.5 s, but leaves a site closing beside its successor |
+| A slow primary | The orderly handover, and after 4 s of it the abandonment that a full disk causes | Abandoning at once, which always leaves a site closing beside its successor |
 | In an outage | Keep or readmit the slow standby | Speed, since the standby then has the only other copy of each save |
 | Rejoining | After 15 s at half of the limits; a relapse doubles that | A fixed delay. A disk that is slow only under load recovers as soon as it is dropped |
 
@@ -39,8 +39,10 @@ There, the standby was dropped after 4.1 to 4.3 s, and the primary's successor w
 
 A handover closes the clients' connections. The load's clients do not reclaim handles, so 83 to 104 of their operations failed, and a save that was interrupted between two renames left its name missing. With `--styles rename,in-place`, no name was missing in two runs.
 
+The first version waited for the whole close, about ten syncs of the slow disk. A model tester found the office without an SMB port for 21 to 30 s with syncs of 2 to 2.5 s.
+With the limit it was 4.2 s (one run, idle, 2.5 s syncs).
+
 ## Limits
 
-- The handover itself runs on the slow disk. It took 3.5 s with 200 ms syncs, and presumably grows with them.
 - Heavy load that slows only the primary's disk looks like a slow disk. The doubling delay bounds the resulting handovers.
 - A restart forgets that a disk was slow, so the member rejoins for about 5 s.

@@ -11,7 +11,7 @@ import (
 const (
 	// takeoverBound is how soon an office accepts saves again after one fault.
 	takeoverBound = 5 * time.Second
-	// slowDiskBound is how soon saves no longer wait for a member's slow disk.
+	// slowDiskBound is how soon saves no longer wait for a member's slow disk, apart from the syncs that measure it.
 	slowDiskBound   = 10 * time.Second
 	minStoreSilence = 1500 * time.Millisecond
 )
@@ -102,7 +102,7 @@ func (m *memberMachine) stallDisk() func() {
 }
 
 func (m *memberMachine) slowDisk() func() {
-	m.syncDelay = m.drawDuration(150*time.Millisecond, 300*time.Millisecond)
+	m.syncDelay = drawElement(m.simulation, 200*time.Millisecond, 2*time.Second)
 	return func() { m.syncDelay = 0 }
 }
 

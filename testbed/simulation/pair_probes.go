@@ -3,9 +3,8 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
-
-	"sitefs/internal/replication/pair"
 )
 
 // Each of these needs several faults in one order, which the random faults seldom give. Most leave the
@@ -131,10 +130,10 @@ func probeSlowDisk(user, _ *client) error {
 	p.scheduler.Sleep(takeoverBound) // Both members have measured their disks.
 	defer p.beginFault(slow.machine, slow.slowDisk)()
 	isExcluded := func() bool {
-		return slow.peer.term != nil && slow.member != nil && slow.member.GetStatus().Role == pair.RoleWaiting
+		return slow.peer.term != nil && strings.Contains(slow.peer.member.GetStatus().Reason, "much slower")
 	}
-	if !p.waitUntil(slowDiskBound, isExcluded) {
-		return fmt.Errorf("saves wait for the slow disk of %s after %v", slow.name, slowDiskBound)
+	if timeout := slowDiskBound + 2*slow.syncDelay; !p.waitUntil(timeout, isExcluded) {
+		return fmt.Errorf("saves wait for the slow disk of %s after %v", slow.name, timeout)
 	}
 	if p.waitUntil(slowDiskBound, func() bool { return !isExcluded() }) {
 		return fmt.Errorf("%s has rejoined with its slow disk", slow.name)

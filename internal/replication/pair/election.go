@@ -150,6 +150,8 @@ type facts struct {
 	// isStopping follows actionStop and actionAbort. hasResigned says that no further sync will succeed, so the
 	// end of the session must not make the standby stale.
 	isStopping, hasResigned bool
+	// stopDuration is the time since actionStop, or 0.
+	stopDuration time.Duration
 }
 
 func (f facts) getRecordedTimeline() *pairpb.Timeline {
@@ -262,7 +264,7 @@ func decideAsPrimary(f facts) action {
 		return actionNone
 	case f.isSuperseded(), f.hasFailed, isDiskFaulty && f.canStandbyTakeOver():
 		return actionAbort
-	case (f.isOutOfSpace || f.diskStall >= diskStallTimeout) && f.canStandbyReplaceDisk():
+	case (f.isOutOfSpace || f.diskStall >= diskStallTimeout || f.isSlowStopOverdue()) && f.canStandbyReplaceDisk():
 		return actionAbandon
 	case !f.isStopping && (f.self.IsLeaving || isHandoverDue):
 		return actionStop

@@ -251,6 +251,7 @@ func (m *Member) startAction(next action, f facts) (finish func() error) {
 		m.role = RoleRecovering
 		return func() error { return m.startRecovery(f) }
 	case actionStop:
+		current.stopTime = f.now
 		current.stop()
 	case actionAbort:
 		current.abort()
@@ -304,6 +305,9 @@ func (m *Member) gatherFacts() facts {
 	if a := m.activity; a != nil {
 		f.isStopping = a.ctx.Err() != nil
 		f.hasResigned = a.isAborted || a.isClosed
+		if a.stopTime != 0 {
+			f.stopDuration = now - a.stopTime
+		}
 		f.synchronousSessionNumber = a.getSynchronousSessionNumber()
 		if f.synchronousSessionNumber != 0 {
 			a.sessionLossTime = 0

@@ -21,6 +21,8 @@ const (
 	minRecoveryDelay = 15 * time.Second
 	maxRecoveryDelay = 16 * time.Minute
 	relapseWindow    = time.Hour
+	// slowStopTimeout is how long a slow primary may take to close its site, which needs about ten syncs, before it abandons it.
+	slowStopTimeout = 4 * time.Second
 )
 
 var errSlowStandby = errors.New("the standby's disk is slow")
@@ -98,6 +100,11 @@ func (f facts) isSlowPeerExcluded() bool {
 func (f facts) isStandbyFaster() bool {
 	isStoreReachable := f.storeSilence < storeTimeout && f.self.StoreAccess != healthBad && f.peer.StoreAccess != healthBad
 	return f.isDiskSlower && !f.peer.HasSlowDisk && isStoreReachable && f.canStandbyReplaceDisk()
+}
+
+// isSlowStopOverdue reports whether a slow primary has kept the office without a share for too long.
+func (f facts) isSlowStopOverdue() bool {
+	return f.self.HasSlowDisk && f.stopDuration >= slowStopTimeout
 }
 
 func describeSlowDisk(member string) string {

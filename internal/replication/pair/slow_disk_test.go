@@ -54,6 +54,8 @@ func TestDecisionsAboutSlowDisk(t *testing.T) {
 		{"the same in an outage", actionNone, []change{slowPeer, loseStore(storeTimeout)}},
 		{"the same beside a full disk", actionNone, []change{slowPeer, func(f *facts) { f.self.DiskSpace = healthBad }}},
 		{"slow primary", actionStop, []change{slowSelf}},
+		{"the same, still closing", actionNone, []change{slowSelf, func(f *facts) { f.isStopping, f.stopDuration = true, slowStopTimeout-1 }}},
+		{"the same, closing for too long", actionAbandon, []change{slowSelf, func(f *facts) { f.isStopping, f.stopDuration = true, slowStopTimeout }}},
 		{"the same, but recovered", actionNone, []change{func(f *facts) { f.self.HasSlowDisk = true }}},
 		{"the same in an outage", actionNone, []change{slowSelf, loseStore(storeTimeout)}},
 		{"the same with a closed share", actionNone, []change{slowSelf, func(f *facts) { f.isShareClosed = true }}},

@@ -104,10 +104,10 @@ func (m *Member) explainUnprotectedPrimary() string {
 	switch {
 	case peer == nil:
 		return m.explainMissingPeer()
-	case peer.IsLeaving:
-		return fmt.Sprintf("member %q is stopping", peer.Member)
 	case peer.HasSlowDisk && m.activity.getSession() == nil:
 		return describeSlowDisk(peer.Member)
+	case peer.IsLeaving:
+		return fmt.Sprintf("member %q is stopping", peer.Member)
 	case own.Standing != standingCurrent || m.activity.getSynchronousSessionNumber() != own.SessionNumber || peer.Copy.Standing != standingCurrent:
 		return describeCatchUp(peer.Member, Role(peer.Role))
 	case own.IsIndexBehind:

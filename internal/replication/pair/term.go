@@ -58,6 +58,8 @@ type activity struct {
 	acceptsMerges                    bool
 	storedChangeID                   uint64
 	mergeRequests                    []mergeRequest
+	// stopTime is that of actionStop, or 0.
+	stopTime time.Duration
 	// sessionLossTime is since when the member has had no synchronous session, or 0 while it has one.
 	sessionLossTime time.Duration
 	// protectedSessionNumber is that of the last session in which the office has been protected.

@@ -34,6 +34,9 @@ var pairMutations = map[string]mutation{
 	"a slow primary hands over": {"wait for the slow disk", []edit{
 		{"replication/pair/election.go", "case f.isStandbyFaster():", "case false:"},
 	}},
+	"a slow primary abandons a long close": {"wait for the slow disk", []edit{
+		{"replication/pair/election.go", " || f.isSlowStopOverdue()", ""},
+	}},
 	"a slow member gets no session": {"slow disk", []edit{
 		{"replication/pair/election.go", " && !f.isSlowPeerExcluded()", ""},
 	}},
