@@ -7,13 +7,13 @@ The timeouts of a pair detect only silence: 3 s for a standby's sync, 10 s for a
 
 ## Design
 
-Only the chosen options were built, at first without the limit of 4 s. The others were rejected by reasoning.
+Options were rejected by reasoning unless the text says that they were built. The results below precede the two corrections.
 
 | Question | Chosen | Rejected |
 |---|---|---|
 | What is timed | A write of 4 KiB and its sync, twice a second, on every gateway | The saves' own syncs. They vary with their size, an idle office has none, and a dropped standby could never show its recovery |
 | When a disk is slow | The lower quartile of 5 s is at least 100 ms, and 4 times the peer's median | A limit alone, which would drop a member when both are busy. A ratio alone, which would do so for 4 ms against 1 |
-| Who ends the session | The primary, by closing the link, so the record is replaced as after any lost standby | The standby. If the primary died at that moment, the office would have no member that may serve |
+| Who ends the session | The primary, after the standby has marked its copy as stale at its request | Closing the link at once, which was built first. The primary then needs a put, and a model tester found that an outage in the preceding 2 s ended every durable write handle |
 | A slow primary | The orderly handover, and after 4 s of it the abandonment that a full disk causes | Abandoning at once, which always leaves a site closing beside its successor |
 | In an outage | Keep or readmit the slow standby | Speed, since the standby then has the only other copy of each save |
 | Rejoining | After 15 s at half of the limits; a relapse doubles that | A fixed delay. A disk that is slow only under load recovers as soon as it is dropped |

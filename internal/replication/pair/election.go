@@ -79,7 +79,7 @@ const (
 	actionAbort action = "abort"
 	// actionAbandon is actionAbort, and hands over without waiting for the site to close.
 	actionAbandon action = "abandon"
-	// actionDropStandby ends the session, as a failure of its link does.
+	// actionDropStandby ends the session of a standby that has marked its copy as stale.
 	actionDropStandby action = "drop the slow standby"
 	// actionRequireStandby makes syncs wait for the standby even after its session has ended.
 	actionRequireStandby action = "require the standby"
@@ -246,7 +246,8 @@ func decideAction(f facts) action {
 		}
 	case RoleStandby:
 		// The primary then needs no put to go on. If it leaves too, both copies stay current.
-		if f.self.IsLeaving && f.self.Copy.Standing != standingStale && !f.peer.GetIsLeaving() {
+		isDepartureRequested := f.peer.GetRequestsDeparture() && f.self.Copy.Standing == standingCurrent
+		if (f.self.IsLeaving || isDepartureRequested) && f.self.Copy.Standing != standingStale && !f.peer.GetIsLeaving() {
 			return actionMarkStale
 		}
 	}
@@ -270,7 +271,7 @@ func decideAsPrimary(f facts) action {
 		return actionStop
 	case hasLostStandby:
 		return decideWithoutStandby(f)
-	case f.synchronousSessionNumber != 0 && f.isSlowPeerExcluded() && f.storeSilence < storeTimeout && !f.isStopping:
+	case f.hasSlowStandbyDeparted():
 		return actionDropStandby
 	case !isStandbyRequired && f.synchronousSessionNumber != 0:
 		return actionRequireStandby

@@ -58,6 +58,7 @@ func (m *Member) getAnnouncement() *pairpb.Announcement {
 	}
 	if m.role == RolePrimary {
 		announcement.UnprotectedReason = m.explainUnprotectedPrimary()
+		announcement.RequestsDeparture = m.activity.requestsDeparture
 		announcement.StoredChangeId = m.activity.storedChangeID
 		s := m.activity.getSession()
 		announcement.IsCopyingCache = s != nil && m.activity.itemSender.scannedLink.Load() != s.link

@@ -96,6 +96,19 @@ func (f facts) isSlowPeerExcluded() bool {
 	return f.peer.GetHasSlowDisk() && !self.HasSlowDisk && !needsStandby
 }
 
+// shouldRequestDeparture reports whether a primary asks its slow standby to mark its copy as stale. The primary then needs
+// no put to go on, so an outage that begins meanwhile ends no durable handle.
+func (f facts) shouldRequestDeparture() bool {
+	return f.synchronousSessionNumber != 0 && f.isSlowPeerExcluded() && f.storeSilence < storeTimeout && !f.isStopping
+}
+
+// hasSlowStandbyDeparted reports whether the standby of the current session has done that.
+func (f facts) hasSlowStandbyDeparted() bool {
+	other := f.peer.GetCopy()
+	isSameSession := getTimeline(other).GetId() == getTimeline(f.self.Copy).GetId() && other.GetSessionNumber() == f.synchronousSessionNumber
+	return f.synchronousSessionNumber != 0 && isSameSession && other.GetStanding() == standingStale && !f.peer.GetIsLeaving()
+}
+
 // isStandbyFaster reports whether a primary should hand over because of its own disk.
 func (f facts) isStandbyFaster() bool {
 	isStoreReachable := f.storeSilence < storeTimeout && f.self.StoreAccess != healthBad && f.peer.StoreAccess != healthBad

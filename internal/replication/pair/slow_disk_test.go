@@ -50,9 +50,10 @@ func TestDecisionsAboutSlowDisk(t *testing.T) {
 		expected action
 		changes  []change
 	}{
-		{"slow standby", actionDropStandby, []change{slowPeer}},
-		{"the same in an outage", actionNone, []change{slowPeer, loseStore(storeTimeout)}},
-		{"the same beside a full disk", actionNone, []change{slowPeer, func(f *facts) { f.self.DiskSpace = healthBad }}},
+		{"slow standby that still trusts its copy", actionNone, []change{slowPeer}},
+		{"it is asked to depart", actionMarkStale, []change{viewFromStandby, setRole(RoleStandby), func(f *facts) { f.peer.RequestsDeparture = true }}},
+		{"it has departed", actionDropStandby, []change{slowPeer, func(f *facts) { f.peer.Copy.Standing = standingStale }}},
+		{"its announcement precedes the session", actionNone, []change{func(f *facts) { f.peer.Copy.Standing, f.peer.Copy.SessionNumber = standingStale, 2 }}},
 		{"slow primary", actionStop, []change{slowSelf}},
 		{"the same, still closing", actionNone, []change{slowSelf, func(f *facts) { f.isStopping, f.stopDuration = true, slowStopTimeout-1 }}},
 		{"the same, closing for too long", actionAbandon, []change{slowSelf, func(f *facts) { f.isStopping, f.stopDuration = true, slowStopTimeout }}},
@@ -66,6 +67,10 @@ func TestDecisionsAboutSlowDisk(t *testing.T) {
 	} {
 		assert.Equal(t, test.expected, decideAction(newFacts(test.changes...)), test.name)
 	}
+
+	assert.True(t, newFacts(slowPeer).shouldRequestDeparture())
+	assert.False(t, newFacts(slowPeer, loseStore(storeTimeout)).shouldRequestDeparture(), "in an outage")
+	assert.False(t, newFacts(slowPeer, func(f *facts) { f.self.DiskSpace = healthBad }).shouldRequestDeparture(), "beside a full disk")
 
 	waitForSession := func(f *facts) {
 		f.self.Copy.Standing, f.peer.Role, f.peer.Copy.Standing, f.synchronousSessionNumber = standingSole, string(RoleWaiting), standingStale, 0

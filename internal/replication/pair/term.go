@@ -58,6 +58,8 @@ type activity struct {
 	acceptsMerges                    bool
 	storedChangeID                   uint64
 	mergeRequests                    []mergeRequest
+	// requestsDeparture is the result of shouldRequestDeparture.
+	requestsDeparture bool
 	// stopTime is that of actionStop, or 0.
 	stopTime time.Duration
 	// sessionLossTime is since when the member has had no synchronous session, or 0 while it has one.
@@ -318,6 +320,7 @@ func (m *Member) maintainTerm(f facts) {
 	a.leaseExpiry.Store(int64(computeLeaseExpiry(f)))
 	a.splitExpiry.Store(int64(computeSplitExpiry(f, time.Duration(a.splitExpiry.Load()))))
 	a.mayPeerServe.Store(mayPeerServeUnnoticed(f))
+	a.requestsDeparture = f.shouldRequestDeparture()
 	a.isPeerUnaccounted.Store(isPeerUnaccounted(f))
 	if f.self.UnprotectedReason == "" {
 		a.protectedSessionNumber = f.self.Copy.SessionNumber

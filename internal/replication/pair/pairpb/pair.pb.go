@@ -833,9 +833,11 @@ type Announcement struct {
 	// That of the MemberState. From a primary: the peer must upload the saves of its copy before a session replaces it.
 	RequiresPeerRecovery bool `protobuf:"varint,33,opt,name=requires_peer_recovery,json=requiresPeerRecovery,proto3" json:"requires_peer_recovery,omitempty"`
 	// The member's syncs have been much slower than its peer's, and have not recovered for long enough.
-	HasSlowDisk   bool `protobuf:"varint,34,opt,name=has_slow_disk,json=hasSlowDisk,proto3" json:"has_slow_disk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasSlowDisk bool `protobuf:"varint,34,opt,name=has_slow_disk,json=hasSlowDisk,proto3" json:"has_slow_disk,omitempty"`
+	// From a primary: the slow standby should mark its copy as stale, after which the primary ends the session.
+	RequestsDeparture bool `protobuf:"varint,35,opt,name=requests_departure,json=requestsDeparture,proto3" json:"requests_departure,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
@@ -1018,6 +1020,13 @@ func (x *Announcement) GetRequiresPeerRecovery() bool {
 func (x *Announcement) GetHasSlowDisk() bool {
 	if x != nil {
 		return x.HasSlowDisk
+	}
+	return false
+}
+
+func (x *Announcement) GetRequestsDeparture() bool {
+	if x != nil {
+		return x.RequestsDeparture
 	}
 	return false
 }
@@ -1395,7 +1404,7 @@ const file_pair_proto_rawDesc = "" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x120\n" +
 	"\x14ended_session_number\x18\x04 \x01(\x04R\x12endedSessionNumber\x12,\n" +
-	"\x12is_claim_withdrawn\x18\x05 \x01(\bR\x10isClaimWithdrawn\"\xff\x06\n" +
+	"\x12is_claim_withdrawn\x18\x05 \x01(\bR\x10isClaimWithdrawn\"\xae\a\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
@@ -1421,7 +1430,8 @@ const file_pair_proto_rawDesc = "" +
 	"\x0fhas_copy_marker\x18\x1f \x01(\bR\rhasCopyMarker\x12*\n" +
 	"\x11serves_file_reads\x18  \x01(\bR\x0fservesFileReads\x124\n" +
 	"\x16requires_peer_recovery\x18! \x01(\bR\x14requiresPeerRecovery\x12\"\n" +
-	"\rhas_slow_disk\x18\" \x01(\bR\vhasSlowDisk\"L\n" +
+	"\rhas_slow_disk\x18\" \x01(\bR\vhasSlowDisk\x12-\n" +
+	"\x12requests_departure\x18# \x01(\bR\x11requestsDeparture\"L\n" +
 	"\tTimestamp\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12 \n" +
