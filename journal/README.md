@@ -69,6 +69,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Save-to-open between offices](save-to-open.md)
 - [A transport for lossy links](transport.md)
 - [Policers and shallow queues](policers.md)
+- [The cost of a slow node](slow-nodes.md)
 - [Prefetch from the pattern of misses](pattern-prefetch.md)
 - [Prefetching what other offices opened with a document](reference-lists.md)
 - [Browsing without downloading](browsing.md)
