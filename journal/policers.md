@@ -76,7 +76,7 @@ And the minimum target of 16 KiB exceeded a 50 ms queue at 2 Mbit/s, which cost 
 ## What remains
 
 - **TCP's share is near its target, and varies.** The ramp often costs TCP two decreases in one episode, and 20 s hold only two or three episodes.
-- **A p99 of 0.15 s is missed in 5 of 8 runs.** A burst that overflows a 5 ms buffer costs a round trip of 250 ms. Pauses of the emulator cause such bursts: simulated ones raise the p99 from under 150 ms in most seeds to about 300.
+- **A p99 of 0.15 s is missed in 5 of 9 runs,** counting 262, 132 and 120 ms behind a policer with a 5 ms burst. A burst that overflows a 5 ms buffer costs a round trip of 250 ms. Pauses of the emulator cause such bursts: simulated ones raise the p99 from under 150 ms in most seeds to about 300.
   Behind the larger bucket, the misses are not traced to single episodes. Each run has only 840 samples, and none had idle cores.
 - **Slow links.** At 10 Mbit/s a call loses 0.6% beside a backlog, and 1 to 4% with TCP too. Eight sessions cause over 20%: each takes the others' loss as its baseline. One controller for all of a site's sessions would fix that.
 - **Heavy random loss** costs more than before: 50 instead of about 70 at 15%.
