@@ -56,7 +56,7 @@ With `--size 20 --no-sequencer`, the saver received 18.7 to 19.2 MiB before and 
 | 51d33282 | 269, 236, 260 | 1,144, 1,070, 1,248 | 3,289, 2,128, 2,422 | 2,429, 1,713, 2,105 | 9.7 to 10.5 |
 | 596aac13 | 241, 247, 251 | **481, 520, 518** | 998, 1,176, 1,210 | 915, 753, 884 | 7.3 to 8.3 |
 
-The first run of 596aac13 failed with a needless conflict copy of one file. Its logs were not kept, and eight more runs had none, so the cause is unknown.
+The first run of 596aac13 failed with a needless conflict copy of one file. Its logs were not kept, and eight more runs had none. [Two causes](#the-needless-copy) fit it.
 Six of those had debug logs, 42 s and 2,890 to 3,211 probes. Their p99 was 491, 486 and 461 ms for 596aac13, and 573, 486 and 476 ms for f2566636.
 
 On three sites and three busy cores, one run of about 1,000 probes each, p99 was 976 ms before, 623 with the late check, 671 and 481 with recent bases, and 524 with the fetched manifest. Stalls of the shared disk and the draw of a few very large files exceed those differences.
@@ -73,6 +73,22 @@ The slowest 1.5% of those six runs are of three kinds.
 
 A relay now repeats a base read after 40 ms instead of 120, from a separate budget, so that stragglers among the puts keep theirs. In `BenchmarkReadBases`, with 12 packs and three runs, p50 fell from 91 to 92 ms to 72 to 73, and p90 from 142 to 149 to 99 to 102.
 The load was not measured again. Pushing to offices that read a directory was not tried: it trades bytes on every link.
+
+## The needless copy
+
+Two mechanisms give a copy in a load whose edits never collide. Each has a script. Which of them failed that run, if either, is unknown.
+
+| Cause | In 5c889882 | In `load --edits` |
+|---|---|---|
+| [load-undo-1](bugs/load-undo-1.md): an edit deletes exactly what the last one inserted | Yes | With files of 200 bytes, 6 copies in 8,995 saves, all by `content_older`. 5c889882 had 2 in 9,069 |
+| [listed-reload-1](bugs/listed-reload-1.md): a session lists and reads during a fetch, and reloads over 5 s later | Only if the fetch takes over 3 s | Not seen |
+
+The first row used `up --no-delay --sites 3 --store-nodes 1` and `load --edits --sessions 2 --projects 3 --files-per-project 15 --mean-size 200 --rate 150 --new-files 0 --reads-per-save 1`.
+Seven runs with means of 4 KB to 2 MB and 1 to 6 sessions a site, four of them with delays, had no copy in 15,019 saves. Four runs of 5c889882 had none in 10,178.
+
+`CompareContents` alone, on the load's edits with one version in between, chose the older version 11 times in 136,710 at 4,000 bytes, and never in 71,982 at 20,000.
+With the sizes of `wan`, comparing only files of up to 8,000 bytes, that is 75 in 5.2 million saves, and 1 with five versions in between. So it explains at most about 1 run of 1,400 saves in 50.
+A first guess was wrong: an edit that only overwrites the last one's ranges keeps nothing of the older version either, and gets a notice.
 
 ## A loss that the first version had
 

@@ -40,6 +40,8 @@ Release 5c889882, three `wan` sites, 7 saves/s for 60 s, one run each, on three 
 | Edits | 272 | 2,122 | 262 | 51 | 3.3 |
 
 Every notice is of a possibly overwritten version, although each editor reads the file just before it saves. The load has one user, whose messages are merged.
+The rule is `both_loaded`: the session had read an earlier version too. In a later run of 7,335 saves it gave 3,527 of 3,535 ambiguous verdicts, and `program_uncertain` the rest.
+The content never clears such a save, because each edit rewrites the header and the checksum, and so lacks two of the last version's changes. The rate therefore describes this content, and not every application.
 The second run also failed, on [a delta that did not decode](bugs/delta-of-group.md).
 
 `large-save` on the same release and cores:
