@@ -5,7 +5,19 @@ Comparisons between releases, and the commits behind the manual's results. [Perf
 
 ## What the fixes after df049876 cost
 
-[The manual's figures](../docs/performance.md#the-current-version) are of 4679f77d. An earlier set of runs, of bc2e4f3b, waited up to 578 s for its host's processors: its p99 of all saves was 694, 1,355 and 603 ms against 490, 537 and 566, and its saves a second 879, 576 and 1,273 against 759, 1,890 and 1,004. At 29824c27 the office made 1,979, 1,735 and 1,915 saves a second against 1,815, 2,012 and 1,976. Those of df049876 against 9e351ba are in that page at df049876. These are of 76a9a940:
+`TMPDIR=/dev/shm scripts/measure-wan.sh -- --duration 45s`, with new content, in three alternating runs on 32 idle cores:
+
+| Save-to-open with 0.1% loss, ms | 4679f77d | df049876 | Target |
+|---|---|---|---|
+| All saves, p50 | 215, 224, 229 | 243, 221, 231 | 210, **missed** |
+| All saves, p99; the floor's is 272 to 321 | 575, 570, 558 | 582, 540, 499 | 500, **missed** |
+| All saves, maximum | 1,673, 2,980, 3,171 | 1,837, 1,356, 1,362 | |
+| Small, p99 | 413, 415, 410 | 461, 427, 417 | |
+| Small and warm, p99 | 391, 395, 395 | 442, 406, 399 | 360, **missed** |
+| Small and cold, p99 | 606, 559, 519 | 594, 540, 588 | |
+| Puts for each save | 3.28, 3.28, 3.21 | 3.31, 3.29, 3.12 | |
+
+[The manual's figures for the office](../docs/performance.md#small-saves-in-the-office) are of the same commits. An earlier set of runs, of bc2e4f3b, waited up to 578 s for its host's processors: its p99 of all saves was 694, 1,355 and 603 ms against 490, 537 and 566, and its saves a second 879, 576 and 1,273 against 759, 1,890 and 1,004. At 29824c27 the office made 1,979, 1,735 and 1,915 saves a second against 1,815, 2,012 and 1,976. Those of df049876 against 9e351ba are in that page at df049876. These are of 76a9a940:
 
 | Save-to-open with 0.1% loss, ms | 76a9a940 | df049876 | Target |
 |---|---|---|---|

@@ -72,7 +72,7 @@ The slowest 1.5% of those six runs are of three kinds.
 | A file whose floor exceeds 400 ms | About one in seven | Its read on the LAN |
 
 A relay now repeats a base read after 40 ms instead of 120, from a separate budget, so that stragglers among the puts keep theirs. In `BenchmarkReadBases`, with 12 packs and three runs, p50 fell from 91 to 92 ms to 72 to 73, and p90 from 142 to 149 to 99 to 102.
-The load was not measured again. Pushing to offices that read a directory was not tried: it trades bytes on every link.
+[The manual](../docs/performance.md#the-current-version) has later runs of the load, which show no gain from it. Pushing to offices that read a directory was not tried: it trades bytes on every link.
 
 ## The needless copy
 

@@ -8,7 +8,7 @@
 - **Second fix:** Overwritten last frames still looked like a torn write, and no report named the saves that the mirror lacked. The mirror is now synced after the segment and before the acknowledgement, on both members of a pair.
   The two syncs cannot overlap: a mirrored frame that a power loss tore would be reported as a lost save. `TestOverwrittenEndAfterPowerLossIsReported` shows it. A script cannot, since a kill keeps unsynced writes.
 - **Its cost:** A second `fdatasync` for each group commit, and in a pair a second round trip. A script that wrote and synced the two files took 0.9 ms instead of 0.4 ms (median of 300, ext4 on a loaded virtual machine).
-  [Performance](../../docs/performance.md#the-current-version) has the cost of all fixes together.
+  [Performance](../../docs/performance.md#small-saves-in-the-office) has the cost of all fixes together.
 - **Later:** A small round now [needs one sync](../one-sync.md#the-mirror), with the same protection.
 - **Limits:** Damage to both a segment and its mirror, or a mirror that a full disk refused, is reported only as far as the first fix shows it.
 - **Still open:** Zeros over the end of both files leave the bytes of a journal that never had the save. `overwritten_journal_and_mirror_hide_loss.py` is an expected failure.
