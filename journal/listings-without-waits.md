@@ -48,6 +48,7 @@ The code first moved from `vfs` to `filesystem/fallback`, with the same totals f
 - Skipping the wait for any fetch that had run for 6 s failed `rename_in_outage_makes_listed_file_unreadable.py`. Its gateway had started under 20 s before, so the version had no grace at all. A version that is saved
   after the start now has one.
 - After the bound, a listing describes a version that is not whole, and an outage then makes the file unreadable. That is [edits1-9](bugs/edits1-9.md), which now begins at 20 to 28 s without a wait.
+- Offices that took turns by lock file got conflict copies, in 8 of 8 runs of a model tester: the next editor had listed the directory, so its read-only open got the cached version (listed-lock-1). A device that holds the document's lock file now asks for the new version.
 - A device that has listed gets the cached version during a fetch of any length, so a late reload makes a needless copy more often: [listed-reload-1](bugs/listed-reload-1.md).
 - [K28](bugs/K28.md) remains for up to 32 MiB, where an open still waits for the whole version.
 

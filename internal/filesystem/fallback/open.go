@@ -15,6 +15,8 @@ type Open struct {
 	Key    namespace.Key
 	// IsNamedStream is set if the open is not for the file's data, and Truncates if it empties its stream.
 	IsNamedStream, Truncates, IsReadOnly bool
+	// HoldsLockFile is set if the client has the lock file of the document, and so reads in order to edit.
+	HoldsLockFile bool
 	// MayFetch allows SelectVersion to set Uncached and to choose nothing. The caller then calls WaitForHead.
 	MayFetch bool
 	// Uncached is a head that has a cached predecessor. The caller releases its content.

@@ -45,7 +45,7 @@ func (s *Selector) waitForUncached(ctx context.Context, open *Open, mayReadPrede
 	if refusesFallback {
 		return true
 	}
-	if open.isByLister = open.IsReadOnly && s.isLister(key, open.Client, open.Predecessor); open.isByLister {
+	if open.isByLister = open.IsReadOnly && !open.HoldsLockFile && s.isLister(key, open.Client, open.Predecessor); open.isByLister {
 		return false
 	}
 	if s.isTooLargeToAwait(ctx, head) {

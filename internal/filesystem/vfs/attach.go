@@ -56,6 +56,8 @@ func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 	}
 	if s.Uncached != nil {
 		defer v.config.Cache.Release(s.Uncached.Content)
+		_, lock := v.localState.Locks.Find(s.Key, h.client)
+		s.HoldsLockFile = lock != nil
 		v.versions.WaitForHead(ctx, &s.Open, options.checkFallback(newFallbackSnapshot(s.Predecessor)) == nil)
 		if err := ctx.Err(); err != nil {
 			return err

@@ -15,7 +15,7 @@ func TestSimulationFailsWithoutEachRuleOfArrivingVersions(t *testing.T) {
 			{listing, "head.needsFetch = !s.isDownloading(*head)", "head.needsFetch = true"},
 		}},
 		"a lister's read-only opens get the cached version": {"has been given the size of version", []edit{
-			{wait, "open.IsReadOnly && s.isLister(key, open.Client, open.Predecessor)", "false"},
+			{wait, "open.IsReadOnly && !open.HoldsLockFile && s.isLister(key, open.Client, open.Predecessor)", "false"},
 		}},
 		"a listing shows a version within 30 s": {"a listing omits version", []edit{
 			{"filesystem/fallback/arrival.go", "now.Before(next.listingDeadline) ||", "!next.listingDeadline.IsZero() ||"},
