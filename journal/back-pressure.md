@@ -49,6 +49,7 @@ The first six shared a machine with a load average of 80 or more where it was re
 | 485aa52e, beside builds and tests, at a load average of 10 to 104 | 32 | 3800676243675417283 | 45,740 | | 1, [check-9](bugs/check-9.md) | 0 | None |
 | 485aa52e, with pairs, likewise, at 123 to 433 | 32 | 15096159596688935194 | | | | | Stopped without a verdict after 999 faults and 14 minutes. About 300 [starved editors](bugs/check-5.md) |
 | 4679f77d, beside the regression scripts, at 17 to 135 | 32 | 1123453324652086207 | 45,817 | | 0 | 1, [history5-10](bugs/history5-10.md) | None |
+| 81e9f53a, beside one build and five scripts | 32 | 8840996169199946167 | 50,832 | | 0 | 0 | 1 probe's rename [did not find its file](bugs/temporary-clock-1.md) |
 
 The third to sixth logged the caller of each conflict copy. The changes of the third row were not run one at a time, so only the profiles tell them apart.
 

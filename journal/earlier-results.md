@@ -36,7 +36,8 @@ In the office it made 1,826, 2,048 and 2,040 saves a second against 2,249, 2,169
 
 | Result | Commit |
 |---|---|
-| The simulation and the desktop matrix in the manual | `4679f77d` |
+| The simulation in the manual | `81e9f53a` |
+| The desktop matrix in the manual, and 42,000 seeds from 1,600,000,001 on, of which 3 failed | `4679f77d` |
 | A backup that was taken twice under load restored whole | `3f1a67f` |
 | Earlier history checks. The 40 GiB backlog and the 80,000-file tree passed too | `2bf1e41` |
 | The current version against 3c69b17 | `bc7138a` |

@@ -43,3 +43,46 @@ One run, with no violation: 24,762 probes of 12,127 saves, 2,100 sessions, a mea
 - Listings had a p99 of 33 ms with edits, and 43 ms with new content.
 
 Generating the namespace took 127 s on 8 cores, where it had taken 35 to 53 minutes. All 14 sites were ready 5 minutes later. Both runs together took 39 core-hours.
+
+## After the late check: b82427eb
+
+The same command on a new cluster, with no violation: 24,585 probes of 12,051 saves. **Its p99 was no better, and this cluster was slower:** the host withheld 32% of the store machine's time, against 7% in the baseline.
+
+| Phase, ms | Half done | 90% | 99% | Last | The limit, typical |
+|---|---|---|---|---|---|
+| The save, until its acknowledgement | 17 | 83 | 229 | 4,077 | Not counted |
+| **From there until another office has read it** | **294** | **490** | **1,267** | **4,818** | **107** |
+| The limit of each of those probes | 107 | 179 | 256 | 2,606 | |
+| 1. Until the other office shows the version | 271 | 437 | 1,228 | 3,442 | |
+| 1a. The gateway stores packs and sends the put | 6 | 29 | **122** | 2,881 | 0 |
+| 1b. The sequencer stores the intent | 73 | 180 | **808** | 1,532 | 0 |
+| 1c. The sequencer stores the entry | 53 | 115 | 302 | 1,005 | 30 |
+| 1d. It stores the outcome | 74 | 134 | 222 | 1,071 | 0 |
+| 1e. A gateway applies a delivered batch | 3 | 66 | 159 | 1,092 | 0 |
+| 2. The client reads the file | 16 | 53 | 238 | 2,340 | The LAN's time |
+
+| Share of each machine over the run, lowest to highest | Computing | In the kernel, which includes sending | Waiting for the disk | Idle | Withheld by the host | Sent, Mbit/s |
+|---|---|---|---|---|---|---|
+| Sites | 5 to 16% | 6 to 13% | 1% | 18 to 84% | 1 to 60% | 10 to 43 |
+| Relays | 3 to 5% | 6 to 11% | 0 | 59 to 91% | 0 to 28% | 202 to 291 |
+| Sequencers | 3 to 8% | 8 to 15% | 0 | 58 to 80% | 9 to 19% | 22 to 249 |
+| Store | 6% | 13% | 0 | 50% | **32%** | 297 |
+
+- Stage 1a fell from 869 to 122 ms at p99, and the store sent half as much. Up to the 90%, a probe took 286 ms against a limit of 108, and still mostly waited for two store writes.
+- **The last ones now waited for the store.** Only 63 of the slowest 246 were over 1 MiB, and stage 1b holds their time. The feed's appends are serial, so one stalled write delays every save.
+- New content had 283, 472, 1,047 and 14,013 ms, with 42% withheld from the store. That is worse than the baseline's run, and was not repeated side by side.
+- A relay's resident memory rose from at most 149 MiB to 701 MiB with edits, and from 288 to 1,051 MiB with new content, which is near Go's soft limit. It keeps 128 MiB of bases, and the collector doubles that; the rest was not profiled.
+
+To separate the code from the machines, both versions then took turns on that cluster, with an empty namespace and 50 s of edits: about 10,000 probes each.
+
+| In order, ms | p50 | p99 | Maximum | The limit's p99 | p99 up to 1 MiB | p99 over 1 MiB | Listing p99 | Withheld from the store |
+|---|---|---|---|---|---|---|---|---|
+| 5c889882 | 296 | 1,192 | 1,954 | 256 | 877 | 1,632 | 29 | 43% |
+| b82427eb | 254 | **688** | 4,435 | 261 | 571 | 1,157 | 19 | 35% |
+| 5c889882 | 252 | 1,098 | 3,979 | 265 | 530 | 2,024 | 37 | 11% |
+| b82427eb | 261 | **1,031** | 4,073 | 257 | 921 | 1,659 | 17 | 43% |
+| 5c889882 | 243 | 1,085 | 4,055 | 259 | 513 | 2,107 | 20 | 5% |
+| b82427eb | 256 | **661** | 1,467 | 275 | 545 | 962 | 37 | 5% |
+
+The first run of 5c889882 failed on its [corrupt delta](bugs/delta-of-group.md); the others had no violation. With a healthy store machine, p99 fell from 1,085 to 661 ms, which is 2.4 times the limit's; the target is twice.
+Small saves alone take 545 ms, so the next gain must come from them: the intent's write before the entry's, and new files that are not pushed. All runs together took 113 core-hours.

@@ -58,3 +58,13 @@ One simulated seed in four ends with three devices that list, copy and partly re
 Eight mutations each fail a check there. Once responses could overtake each other, 1 seed in 1,600 found a fault whose cause is in 5c889882 too: a user who had read part of
 the third version got the second when that became whole. The name's state now records the save time of what its partial readers have read. A search for that seed is too slow for CI, so a scenario test guards it.
 The probe calls `vfs` as the file server does, and has no leases or client caches.
+
+## Failing seeds
+
+Of 15,000 plain and extended seeds from 1,700,000,001 on, 16 fail the probe.
+
+| Seeds | Cause |
+|---|---|
+| 13, such as 1700000825: "went back from version 2 to 1" | A user who is bound to the third version is listed it again after the second has become whole. The probe takes that listing to bind the office, and a colleague then gets the second. No user goes back. Six were rerun with a probe that also counts earlier listings as being ahead, and passed; the other seven have the same message. That correction is not applied, since it has had no second reader |
+| 1700000053 with `--extended`: a read fails after 128 s. 1700006857 has the same error | Two versions queue for over 50 s on the link, so requests time out and are repeated. The model's link keeps the time of canceled requests, so the repetitions time out too. Ranking reads before prefetches would also avoid it |
+| 1700005493: a listing waits 7 s | The version came with a snapshot, which gives it no grace |

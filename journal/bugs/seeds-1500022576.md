@@ -6,3 +6,4 @@
 - **Test:** None but the seed.
 - **Also** the seeds 1600000960 and 1600020635 at 4679f77d. In both, another office saw the subdirectory and saved a file in it, so it stays, with every file. It is made without a creation time,
   for which `info.CreationTime` falls back to `FirstEntryTime`. That is probably why the sites' times differ.
+- **Also** 1700003600 with `--extended` and 1700003553 with `--pairs`, at 81e9f53a. In the second, a user had renamed that subdirectory.
