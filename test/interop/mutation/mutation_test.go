@@ -38,7 +38,8 @@ func checkMutations(t *testing.T, mutations map[string]mutation, mode simulation
 }
 
 func findViolatingSeed(t *testing.T, program, expectedFailure string, mode simulation.Options) (seed uint64) {
-	command := exec.CommandContext(t.Context(), program, expectedFailure, strconv.FormatBool(mode.HasPairs), strconv.FormatBool(mode.HasSMBClients), strconv.FormatBool(mode.HasExtendedWorkload))
+	command := exec.CommandContext(t.Context(), program, expectedFailure, strconv.FormatBool(mode.HasPairs), strconv.FormatBool(mode.HasSMBClients), strconv.FormatBool(mode.HasExtendedWorkload),
+		strconv.FormatUint(max(mode.Seed, 1), 10))
 	command.Env = append(os.Environ(), "GOGC=1000") // Runs keep little, so collections would dominate.
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)

@@ -1,5 +1,6 @@
 // Search prints a seed that fails a check whose message matches its first argument. The second says
-// whether offices have pairs, the third whether they have SMB clients, and the fourth whether the workload is extended. A panic does not count, because it
+// whether offices have pairs, the third whether they have SMB clients, and the fourth whether the workload is extended.
+// The fifth is the first seed. A panic does not count, because it
 // would not show that the checks detect a mutation. Unlike the testbed, it links only simulated packages,
 // so a mutant builds quickly.
 package main
@@ -10,6 +11,7 @@ import (
 	"log"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"sitefs/testbed/simulation"
@@ -22,7 +24,11 @@ const (
 
 func main() {
 	expectedFailure := regexp.MustCompile(os.Args[1])
-	first := simulation.Options{Seed: 1, HasPairs: os.Args[2] == "true", HasSMBClients: os.Args[3] == "true", HasExtendedWorkload: os.Args[4] == "true"}
+	firstSeed, err := strconv.ParseUint(os.Args[5], 10, 64)
+	if err != nil {
+		log.Fatal(err)
+	}
+	first := simulation.Options{Seed: firstSeed, HasPairs: os.Args[2] == "true", HasSMBClients: os.Args[3] == "true", HasExtendedWorkload: os.Args[4] == "true"}
 	simulation.RunSeeds(context.Background(), first, maxSeedCount, workerCount, func(_ simulation.Result, err error) {
 		if err != nil && expectedFailure.MatchString(err.Error()) && !strings.Contains(err.Error(), "panic") {
 			fmt.Println(err)
