@@ -15,3 +15,4 @@
 - **A second case,** in a fault check of four sites: a read failed after 5.06 s across three outages, with no session left. A response after 3.7 s had ended the silence while the read's own request stayed unanswered.
   A read that has seen 2 s of silence now gives up on that one fetch after 4.5 s without content. Unlike in the second attempt, the time is not shared between fetches. `TestUncachedReadFailsWithin5SecondsIfTheSilenceEndsBriefly` took 5.5 s without it.
 - **A third case, open,** in the 1,000-fault check at 4679f77d: a read had waited 5.8 s through failures of both relays and two store nodes when its site was cut off, and failed 1 s later. Which of its requests waited is not logged.
+- **Also** in `check --edits --faults 150 --rate 8 --projects 6` at a4493e01, seed 8978471273219784064, on four `wan` sites with a relay: one read failed after 5.6 s. The store had lost its leader, and the relay gave up at that moment. It was the only violation among 1,229 saves.
